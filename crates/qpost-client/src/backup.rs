@@ -144,10 +144,7 @@ pub(crate) fn create_backup(client: &Client, passphrase: Option<Passphrase>) -> 
         None => matches!(identity, Protected::Plain(_)),
     };
     refuse_replaced_identity(client, &identity)?;
-    // A file outlasts the scheduled erasure of a secret that decrypts deleted texts.
-    let restored_secret = client
-        .store
-        .read(|records| if records.is_secret_erasure_due()? { Ok(None) } else { records.load_backup_secret() })?;
+    let restored_secret = client.store.read(|records| records.load_exportable_secret())?;
     let key_pair = may_create_key.then(|| create_key_pair(client, restored_secret)).flatten();
     encrypt_snapshot(client, identity, key_pair.as_ref()).inspect_err(|_| {
         // A key that remains is unconfirmed, and its secret exists nowhere.
@@ -229,7 +226,7 @@ pub fn restore_backup(
         // The import sets this marker of the new store again if the backup has no proxy.
         store.remove(UNKNOWN_PROXY, SINGLE_KEY)?;
         store.import_records(records)?;
-        key_pair.iter().try_for_each(|(_, secret)| store.store_backup_secret(secret))?;
+        store.import_backup_secret(key_pair.as_ref().map(|(_, secret)| secret))?;
         store.erase_expired_messages()?;
         let incomplete_contacts = store.delete_conversations_without_texts()?;
         Ok(Restoration { incomplete_contacts, held_message_count: store.count_releasable_messages()? })

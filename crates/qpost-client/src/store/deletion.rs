@@ -124,12 +124,13 @@ impl Transaction<'_> {
         id: u64,
         includes_successors: bool,
     ) -> Result<Result<Cancellation, CancelScope>> {
-        let held = self.find_held_message(peer.contact.id, id)?.filter(|held| !held.is_caption_saved);
-        let result = if let Some(held) = held {
+        let held = self.find_held_message(peer.contact.id, id)?;
+        let result = if let Some(held) = held.as_ref().filter(|held| !held.is_caption_saved) {
             Ok(Cancellation { outbox_ids: vec![id], may_arrive: held.may_arrive, is_caption_saved: false })
         } else if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
             self.detach_messages(peer, |other_id| other_id == id)?;
-            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true, is_caption_saved: true })
+            // Another copy of this client may have sent all of a held file.
+            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true, is_caption_saved: held.is_none() })
         } else {
             peer.conversation.outgoing.handle_cancellation(id, includes_successors)
         };
@@ -185,14 +186,12 @@ impl Transaction<'_> {
     /// Removes the messages of `entries`. The caller then erases the key of their texts.
     fn remove_entries(&mut self, peer: &mut Peer, entries: &[TimelineEntry]) -> Result<()> {
         for entry in entries {
+            entry.get_outbox_id().map_or(Ok(()), |id| self.remove_held_message(peer, id))?;
             self.remove_file(peer, entry.reference)?;
             self.remove_timer(entry.reference)?;
             match entry.reference {
                 MessageReference::Inbox(index) => self.remove_from_inbox(index)?,
-                MessageReference::Outbox(id) => {
-                    self.take_held_message(peer.contact.id, id)?;
-                    self.remove_from_outbox(id)?;
-                }
+                MessageReference::Outbox(id) => self.remove_from_outbox(id)?,
             }
             self.remove(TIMELINE, (peer.contact.id.0.into(), entry.position, 0))?;
         }

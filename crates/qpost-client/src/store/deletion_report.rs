@@ -44,17 +44,20 @@ impl Transaction<'_> {
         for OutboxRecord { id, to, to_id, state, .. } in records.into_values() {
             let progress = old_messages.get(&id);
             let is_caption_saved = self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent());
+            // Another copy of this client may have sent all of it.
+            let is_file_held = self.find_held_message(to_id, id)?.is_some_and(|held| held.transfer.is_some());
             // This is the outcome unless the client still sends the message.
             let outcome = match state {
                 MessageState::Expired => DeletionOutcome::FileStopped,
                 _ if !state.is_unsent() => DeletionOutcome::Sent,
+                _ if is_file_held => DeletionOutcome::MayArrive,
                 _ if is_caption_saved => DeletionOutcome::FileStopped,
                 _ if progress.is_some_and(|message| message.may_arrive) => DeletionOutcome::MayArrive,
                 _ if self.get(ORIGINAL_IDS, (id, 0, 0))?.is_some() => DeletionOutcome::MayArrive,
                 _ => DeletionOutcome::Cancelled,
             };
             let file_id = self.find_file_id(id)?;
-            messages.push((MessageOutcome { id, to, to_id, state, outcome, is_erased: true }, file_id));
+            messages.push((MessageOutcome { id, to, to_id, state, outcome, is_erased: true }, file_id, is_file_held));
         }
         let count_messages =
             |records: &Self| records.get_single(COUNTERS).map(|counters| counters.inbox_count + counters.outbox_count);
@@ -63,9 +66,9 @@ impl Transaction<'_> {
         let message_count = old_count - count_messages(self)?;
         let new_messages = self.list_peer_progress(&peers)?.into_iter();
         let remaining_ids = BTreeSet::from_iter(new_messages.map(|(peer, message)| (peer, message.id)));
-        for (message, file_id) in &mut messages {
+        for (message, file_id, is_file_held) in &mut messages {
             message.is_erased = self.get(OUTBOX, (message.id, 0, 0))?.is_none();
-            if !message.state.is_unsent() {
+            if !message.state.is_unsent() || *is_file_held {
                 continue;
             }
             // A floor cell replaces a deleted text to a group.
@@ -80,7 +83,7 @@ impl Transaction<'_> {
                 _ => message.outcome,
             };
         }
-        let messages = messages.into_iter().map(|(message, _)| message).collect();
+        let messages = messages.into_iter().map(|(message, ..)| message).collect();
         Ok(Deletion { message_count, messages, keeps_backup_secret: self.is_secret_erasure_due()? })
     }
 }

@@ -45,6 +45,13 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.tables.iter_values(HELD_MESSAGES, get_peer_keys(peer))?.count())
     }
 
+    /// Returns the held files to `peer`. The peer must not take them for cancelled, which lets their captions disappear.
+    pub(super) fn list_held_file_ids(&self, peer: ClientId) -> Result<Vec<MessageId>> {
+        let messages = self.list_values(HELD_MESSAGES, get_peer_keys(peer), usize::MAX)?.into_iter();
+        let files = messages.filter(|held| held.transfer.is_some());
+        files.filter_map(|held| self.find_file_id(held.outbox_id).transpose()).collect()
+    }
+
     /// Returns the number of messages that wait for [`Transaction::release_message`].
     pub fn count_releasable_messages(&self) -> Result<u64> {
         Ok(self.tables.iter_values(HELD_MESSAGES, ALL_KEYS)?.count() as u64)
@@ -122,7 +129,17 @@ impl Transaction<'_> {
         .map(drop)
     }
 
-    pub(super) fn take_held_message(&mut self, peer: ClientId, outbox_id: u64) -> Result<Option<HeldMessage>> {
+    /// Removes the hold of message `outbox_id`, which is being erased, and tells `peer` that its file has ended.
+    pub(super) fn remove_held_message(&mut self, peer: &mut Peer, outbox_id: u64) -> Result<()> {
+        let transfer = self.take_held_message(peer.contact.id, outbox_id)?.and_then(|held| held.transfer);
+        if let Some((id, transfer)) = self.find_file_id(outbox_id)?.zip(transfer) {
+            peer.conversation.files.outgoing.resume_transfer(id, transfer, false);
+            peer.conversation.files.outgoing.handle_cancellation(id);
+        }
+        Ok(())
+    }
+
+    fn take_held_message(&mut self, peer: ClientId, outbox_id: u64) -> Result<Option<HeldMessage>> {
         let held = self.find_held_message(peer, outbox_id)?;
         self.remove(HELD_MESSAGES, get_held_key(peer, outbox_id)).map(|()| held)
     }
@@ -162,6 +179,7 @@ impl Transaction<'_> {
         let key = (peer.0.into(), original_id.0, if peer == sender { 0 } else { u64::from(sender.0) + 1 });
         let is_known = self.get(HISTORY, key)? == Some(HistoryEntry::Shown);
         self.insert(HISTORY, key, &HistoryEntry::Shown)?;
-        Ok(is_known && is_rule_enabled!(DropReleasedDuplicate) && is_rule_enabled!(DropRepeatedMessage))
+        let is_dropped = is_known && is_rule_enabled!(DropReleasedDuplicate);
+        Ok(is_dropped && is_rule_enabled!(DropRepeatedMessage))
     }
 }

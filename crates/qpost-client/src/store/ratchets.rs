@@ -276,7 +276,8 @@ impl Transaction<'_> {
             return Ok(None);
         };
         self.store_ratchet(peer, &ratchet)?;
-        request.transfers = Some(self.get_peer(peer)?.conversation.files.outgoing.list_transfers());
+        let held_ids = self.list_held_file_ids(peer)?;
+        request.transfers = Some(self.get_peer(peer)?.conversation.files.outgoing.list_transfers(&held_ids));
         Ok(Some(Frame::SessionRequest(request)))
     }
 

@@ -190,7 +190,7 @@ impl Transaction<'_> {
                 },
             )?;
         }
-        Ok(())
+        self.apply_pending_timers(&unread_cells)
     }
 
     /// Moves every complete message from `sender` to the inbox.
@@ -272,7 +272,7 @@ impl Transaction<'_> {
         }
         let position = self.append_to_timeline(peer, MessageReference::Inbox(index))?;
         self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer)?;
-        self.apply_current_setting(peer.id, position, MessageReference::Inbox(index), sent_unix_millis)?;
+        self.apply_missed_setting(peer.id, position, MessageReference::Inbox(index), sent_unix_millis)?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;

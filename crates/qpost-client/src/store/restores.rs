@@ -14,7 +14,8 @@ use crate::error::Result;
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
 /// Present while that secret may decrypt the cells of a message that is deleted or has disappeared.
-pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
+pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, DUE_ERASURE_VERSION);
+pub(super) const DUE_ERASURE_VERSION: u8 = 1;
 /// Present unless this is the only store that the client has ever had.
 pub(super) const RESTORE: Table<Restore> = Table::new(173);
 /// The identity of the database's file at its latest update.
@@ -43,6 +44,14 @@ impl<Raw: Readable> Records<Raw> {
         self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
     }
 
+    /// Returns the backup secret, if a new backup may inherit it. A file outlasts the secret's due erasure, so the deleted messages
+    /// must then be older than the secret: all are from the restored backup, which has inherited no earlier secret.
+    pub fn load_exportable_secret(&self) -> Result<Option<BackupSecret>> {
+        let (is_due, has_new_message) =
+            (self.is_secret_erasure_due()?, self.get(PENDING_INDEX_RAISE, SINGLE_KEY)?.is_none());
+        Ok(self.load_backup_secret()?.filter(|secret| !is_due || !(has_new_message || secret.has_inherited_nodes())))
+    }
+
     /// Returns whether the backup secret may decrypt an erased message, and is kept only until no cell is unread.
     pub fn is_secret_erasure_due(&self) -> Result<bool> {
         Ok(self.get(DUE_SECRET_ERASURE, SINGLE_KEY)?.is_some() && self.has_backup_secret()?)
@@ -54,11 +63,16 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Store {
+    /// Returns whether the store is a plain copy that no update has detected yet.
+    pub(super) fn is_undetected_copy(&self) -> Result<bool> {
+        let identities = self.read(|records| records.get(FILE_IDENTITY, SINGLE_KEY))?.zip(self.encrypted.file_identity);
+        Ok(identities.is_some_and(|(previous_identity, identity)| previous_identity != identity))
+    }
+
     /// Returns whether the store may lack a proxy that the user has set. No update need have detected a plain copy yet.
     pub fn is_proxy_unknown(&self) -> Result<bool> {
+        let is_copy = self.is_undetected_copy()?;
         self.read(|records| {
-            let identities = records.get(FILE_IDENTITY, SINGLE_KEY)?.zip(self.encrypted.file_identity);
-            let is_copy = identities.is_some_and(|(previous_identity, identity)| previous_identity != identity);
             Ok(records.get(UNKNOWN_PROXY, SINGLE_KEY)?.is_some()
                 || (is_copy && records.get_single(PROXY_ADDRESS)?.is_none()))
         })
@@ -68,6 +82,14 @@ impl Store {
 impl Transaction<'_> {
     pub fn store_backup_secret(&mut self, secret: &BackupSecret) -> Result<()> {
         self.insert_text(BACKUP_SECRET, SINGLE_KEY, SECRET_OWNER, secret)
+    }
+
+    /// Stores the `secret` of an imported backup. The backup has the due erasure of a secret that this one has inherited.
+    pub fn import_backup_secret(&mut self, secret: Option<&BackupSecret>) -> Result<()> {
+        match secret {
+            Some(secret) => self.store_backup_secret(secret),
+            None => self.remove(DUE_SECRET_ERASURE, SINGLE_KEY),
+        }
     }
 
     /// Records that the backup secret may decrypt an erased message. The next reading of the mailbox that leaves no cell unread

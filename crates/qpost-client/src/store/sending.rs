@@ -168,7 +168,9 @@ impl Transaction<'_> {
         self.update_peer_in_scope(id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let sealed_messages = records.load_next_messages(peer, MessageId(u64::MAX))?;
             let (chunk, timer) = (records.load_next_chunk(peer)?, records.get_timer_setting(id)?);
-            let payload = peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk, timer);
+            let held_ids = records.list_held_file_ids(id)?;
+            let payload =
+                peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk, timer, &held_ids);
             let submitted_payload =
                 SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
             Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, submitted_payload))

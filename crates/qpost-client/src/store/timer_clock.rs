@@ -16,8 +16,11 @@ pub(super) struct TimerClock {
     local_unix_millis: u64,
     /// It equals the corrected time unless the device's clock has been set.
     pub timer_millis: u64,
-    /// The `timer_millis` of the latest step back or synchronization. A timer that started later may have a wrong start.
+    /// The `timer_millis` of the latest synchronization, or of the first uncorrected step back since. A timer that started later
+    /// may have a wrong start.
     unverified_millis: u64,
+    /// Whether `unverified_millis` is that of a step back.
+    has_stepped_back: bool,
 }
 
 /// A change of the timers that started at or after `first_start_millis`.
@@ -28,16 +31,18 @@ pub(super) struct TimerShift {
 
 impl TimerClock {
     pub fn new(local_unix_millis: u64, unix_millis: u64) -> Self {
-        Self { local_unix_millis, timer_millis: unix_millis, unverified_millis: unix_millis }
+        Self { local_unix_millis, timer_millis: unix_millis, unverified_millis: unix_millis, has_stepped_back: false }
     }
 
     /// Returns the reading at `local_unix_millis`, and the shift that keeps a correction from shortening timers.
     pub fn advance_to(self, local_unix_millis: u64) -> (Self, Option<TimerShift>) {
+        let lag_millis = self.timer_millis.saturating_sub(self.local_unix_millis);
         let Some(elapsed_millis) = local_unix_millis.checked_sub(self.local_unix_millis) else {
             let timer_millis = self.timer_millis + 1;
-            return (Self { local_unix_millis, timer_millis, unverified_millis: timer_millis }, None);
+            let is_uncorrected = self.has_stepped_back && lag_millis >= MIN_ERROR_MILLIS;
+            let unverified_millis = if is_uncorrected { self.unverified_millis } else { timer_millis };
+            return (Self { local_unix_millis, timer_millis, unverified_millis, has_stepped_back: true }, None);
         };
-        let lag_millis = self.timer_millis.saturating_sub(self.local_unix_millis);
         if lag_millis < MIN_ERROR_MILLIS || elapsed_millis < lag_millis - lag_millis / 8 {
             return (Self { local_unix_millis, timer_millis: self.timer_millis + elapsed_millis, ..self }, None);
         }
@@ -51,11 +56,12 @@ impl TimerClock {
     /// Returns this reading at the servers' `unix_millis`, and the shift of the timers that started at a wrong time.
     pub fn synchronize_with(self, unix_millis: u64) -> (Self, Option<TimerShift>) {
         if self.timer_millis.abs_diff(unix_millis) < MIN_ERROR_MILLIS {
-            return (Self { unverified_millis: self.timer_millis + 1, ..self }, None);
+            return (Self { unverified_millis: self.timer_millis + 1, has_stepped_back: false, ..self }, None);
         }
         let shift_millis = unix_millis as i64 - self.timer_millis as i64;
         let first_start_millis = if shift_millis > 0 { self.unverified_millis } else { unix_millis };
-        let clock = Self { timer_millis: unix_millis, unverified_millis: unix_millis + 1, ..self };
+        let clock =
+            Self { timer_millis: unix_millis, unverified_millis: unix_millis + 1, has_stepped_back: false, ..self };
         (clock, Some(TimerShift { first_start_millis, shift_millis }))
     }
 

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_messaging::UnreadCells;
+use qpost_messaging::conversation::push_bounded;
 use qpost_messaging::messages::TimerSetting;
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key};
@@ -25,6 +27,12 @@ const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
 /// By peer, from a change of its setting that no message has caused, until a message has that setting.
 const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
 const TIMER_CLOCK: Table<TimerClock> = Table::with_version(222, 1);
+/// By peer: the settings that are older than the current one, in the order in which this client learned of them.
+const PAST_SETTINGS: Table<Vec<TimerSetting>> = Table::with_version(224, 1);
+/// By outbox identifier: the peer, position and identifier of each message that was written under a setting that this client
+/// has learned since. An unread cell of the peer can still show that another setting had replaced that one.
+const PENDING_TIMERS: Table<(ClientId, u64, u64)> = Table::with_version(225, 1);
+const MAX_PAST_SETTINGS: usize = 16;
 /// The corrected time counts as the servers' if their status differs by at most this.
 const MAX_STATUS_AGE_MILLIS: u64 = 5000;
 
@@ -66,6 +74,22 @@ impl<Raw: Readable> Records<Raw> {
             }
         }
         Ok(setting)
+    }
+
+    /// Returns the setting that the conversation with `peer` had at `written_unix_millis`, if it is shorter than that of the
+    /// message `reference`. Its writer had then not learned of it.
+    fn find_missed_setting(
+        &self,
+        peer: ClientId,
+        reference: MessageReference,
+        written_unix_millis: u64,
+    ) -> Result<Option<TimerSetting>> {
+        let own_setting = self.get(TIMERS, reference.get_key())?.map(|timer| timer.setting).unwrap_or_default();
+        let past_settings = self.get(PAST_SETTINGS, (peer.0.into(), 0, 0))?.into_iter().flatten();
+        let settings = past_settings.chain([self.get_timer_setting(peer)?]);
+        let setting =
+            settings.filter(|setting| setting.precedes_time(written_unix_millis)).reduce(TimerSetting::merge_setting);
+        Ok(setting.filter(|setting| setting.shortens_lifetime(own_setting)))
     }
 
     /// Refuses a text for `recipients` if a copy would outlast another, or the source that disappears after `source_seconds`.
@@ -170,13 +194,28 @@ impl Transaction<'_> {
                 Ok(())
             })?;
         }
-        let setting = self.get_timer_setting(peer)?.create_successor(lifetime_seconds, self.unix_millis);
+        // A clock that has been set back must not date the change before earlier texts.
+        let unix_millis = self.unix_millis.max(self.read_timer_clock()?.0.timer_millis);
+        let setting = self.get_timer_setting(peer)?.create_successor(lifetime_seconds, unix_millis);
         self.store_unmarked_setting(peer, setting)
     }
 
     fn store_unmarked_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
-        self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &setting)
+        self.record_setting(peer, setting).map(drop)
+    }
+
+    /// Adds `setting` to those of the conversation with `peer`, of which the latest is current. Returns whether it is new.
+    fn record_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<bool> {
+        let (key, old_setting) = ((peer.0.into(), 0, 0), self.get_timer_setting(peer)?);
+        let mut past_settings = self.get(PAST_SETTINGS, key)?.unwrap_or_default();
+        if setting == old_setting || past_settings.contains(&setting) {
+            return Ok(false);
+        }
+        let new_setting = old_setting.merge_setting(setting);
+        push_bounded(&mut past_settings, if new_setting == setting { old_setting } else { setting }, MAX_PAST_SETTINGS);
+        self.insert(PAST_SETTINGS, key, &past_settings)?;
+        self.insert(TIMER_SETTINGS, key, &new_setting).map(|()| true)
     }
 
     /// Gives the new `contact` the result of [`Self::get_contact_setting`].
@@ -193,24 +232,18 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.store_unmarked_setting(peer, setting)?;
-        self.apply_setting_to_outbox(peer)
+        self.schedule_missed_timers(peer)
     }
 
-    /// Gives the message at `position` the conversation's setting, if that is shorter and was set before `written_unix_millis`. Its
-    /// writer had not learned of it.
-    pub(super) fn apply_current_setting(
+    /// Gives the message at `position` the result of [`Self::find_missed_setting`].
+    pub(super) fn apply_missed_setting(
         &mut self,
         peer: ClientId,
         position: u64,
         reference: MessageReference,
         written_unix_millis: u64,
     ) -> Result<()> {
-        let (setting, old_timer) = (self.get_timer_setting(peer)?, self.get(TIMERS, reference.get_key())?);
-        if !setting.precedes_time(written_unix_millis)
-            || !setting.shortens_lifetime(old_timer.map(|timer| timer.setting).unwrap_or_default())
-        {
-            return Ok(());
-        }
+        let Some(setting) = self.find_missed_setting(peer, reference, written_unix_millis)? else { return Ok(()) };
         self.remove_timer(reference)?;
         let is_exposed_to_backup = self.has_backup_secret()?;
         let timer =
@@ -218,9 +251,9 @@ impl Transaction<'_> {
         self.store_timer(reference, &timer)
     }
 
-    /// Applies [`Self::apply_current_setting`] to the messages to `peer` without a receipt. The peer chooses the time of its
-    /// setting, so that must not reach the rest of the history.
-    fn apply_setting_to_outbox(&mut self, peer: ClientId) -> Result<()> {
+    /// Adds the messages to `peer` that have missed a setting and lack a receipt to [`PENDING_TIMERS`]. The peer chooses the time
+    /// of its setting, so that must not reach the rest of the history.
+    fn schedule_missed_timers(&mut self, peer: ClientId) -> Result<()> {
         if self.find_contact(peer)?.is_none() {
             return Ok(());
         }
@@ -228,9 +261,27 @@ impl Transaction<'_> {
         let ids = BTreeSet::from_iter(messages.into_iter().filter_map(|message| message.outbox_id));
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
             let Some(id) = entry.get_outbox_id().filter(|id| ids.contains(id)) else { continue };
-            let record = self.get_outbox_record(id)?;
-            self.apply_current_setting(peer, entry.position, entry.reference, record.queued_unix_millis)?;
-            self.start_sent_timer(id, record.state)?;
+            let written_unix_millis = self.get_outbox_record(id)?.queued_unix_millis;
+            if self.find_missed_setting(peer, entry.reference, written_unix_millis)?.is_some() {
+                self.insert(PENDING_TIMERS, (id, 0, 0), &(peer, entry.position, id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies [`Self::apply_missed_setting`] to each of [`PENDING_TIMERS`] that has its receipt, or whose peer has no unread cell.
+    pub(super) fn apply_pending_timers(&mut self, unread_cells: &impl UnreadCells) -> Result<()> {
+        for (peer, position, id) in self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)? {
+            let entry = self.list_last_entries(peer, position..position + 1, 1)?.pop();
+            if let Some(entry) = entry.filter(|entry| entry.get_outbox_id() == Some(id)) {
+                let record = self.get_outbox_record(id)?;
+                if record.state != MessageState::Read && unread_cells.get_watermark(peer).lowest_pending_row.is_some() {
+                    continue;
+                }
+                self.apply_missed_setting(peer, position, entry.reference, record.queued_unix_millis)?;
+                self.start_sent_timer(id, record.state)?;
+            }
+            self.remove(PENDING_TIMERS, (id, 0, 0))?;
         }
         Ok(())
     }
@@ -253,11 +304,10 @@ impl Transaction<'_> {
             return Ok(());
         }
         let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
-        let new_setting = if is_adopted { old_setting.merge_setting(carried_setting) } else { old_setting };
-        self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &new_setting)?;
-        if new_setting.shortens_lifetime(old_setting) {
-            self.apply_setting_to_outbox(peer)?;
+        if is_adopted && self.record_setting(peer, carried_setting)? && carried_setting.lifetime_seconds.is_some() {
+            self.schedule_missed_timers(peer)?;
         }
+        let new_setting = self.get_timer_setting(peer)?;
         let is_recovered =
             carried_setting == new_setting && self.get(UNMARKED_CHANGES, (peer.0.into(), 0, 0))?.is_some();
         if is_recovered {
@@ -275,11 +325,11 @@ impl Transaction<'_> {
         self.insert(TIMERS, reference.get_key(), &timer)
     }
 
-    /// Applies [`Self::apply_current_setting`] to the released message `outbox_id` to `peer`, which counts as written now.
+    /// Applies [`Self::apply_missed_setting`] to the released message `outbox_id` to `peer`, which counts as written now.
     pub(super) fn update_sent_setting(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
         let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter();
         let entry = entries.find(|entry| entry.get_outbox_id() == Some(outbox_id));
-        entry.map_or(Ok(()), |entry| self.apply_current_setting(peer, entry.position, entry.reference, u64::MAX))
+        entry.map_or(Ok(()), |entry| self.apply_missed_setting(peer, entry.position, entry.reference, u64::MAX))
     }
 
     /// Starts the timer of sent message `outbox_id` if it has been delivered in `state`.

@@ -160,11 +160,11 @@ impl Store {
             Ok(Some(state)) => state.clock_offset_millis,
             _ => store.read(|records| records.load_pending_submissions(0))?.clock_offset_millis,
         });
-        if !store.read(|records| records.list_v1_contacts())?.is_empty()
+        if (!store.read(|records| records.list_v1_contacts())?.is_empty() || store.is_undetected_copy()?)
             && let Err(error) = store.update(|_| Ok(()))
         {
             // Reading must work on a read-only or full disk.
-            tracing::warn!("cannot convert the conversations of an earlier release yet: {error}");
+            tracing::warn!("cannot update the conversations of a copy or an earlier release yet: {error}");
         }
         Ok(store)
     }

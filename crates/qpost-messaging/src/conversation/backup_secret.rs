@@ -92,6 +92,11 @@ impl BackupSecret {
             earlier.nodes.into_iter().chain(earlier.inherited_nodes).take(MAX_INHERITED_NODES).collect();
     }
 
+    /// Returns whether it decrypts cells from before its backup.
+    pub fn has_inherited_nodes(&self) -> bool {
+        !self.inherited_nodes.is_empty()
+    }
+
     fn derive_node(&self, prefix: u64, height: u8) -> Option<Node> {
         self.nodes.iter().find_map(|node| node.derive_descendant(prefix, height))
     }

@@ -139,7 +139,7 @@ impl Conversation {
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
     ) -> Payload {
-        self.poll_payload_with_chunk(submission, sealed_messages, None, TimerSetting::default())
+        self.poll_payload_with_chunk(submission, sealed_messages, None, TimerSetting::default(), &[])
     }
 
     /// Returns the payload of `submission`: as many of the first queued parts as fit, then of the file items, the list of the files
@@ -151,6 +151,7 @@ impl Conversation {
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
         chunk: Option<FileChunk>,
         timer: TimerSetting,
+        held_file_ids: &[MessageId],
     ) -> Payload {
         let parts = self.outgoing.poll_parts(submission, sealed_messages);
         parts.iter().for_each(|part| self.files.outgoing.handle_sent_part(part.id));
@@ -159,7 +160,7 @@ impl Conversation {
         // No chunk precedes its caption.
         let chunk = chunk.filter(|_| !self.outgoing.has_queued_part());
         payload.file_items = self.files.poll_items(submission, chunk, payload.count_free_file_bytes());
-        payload.add_sender_state(SenderState { transfers: self.files.outgoing.list_transfers(), timer });
+        payload.add_sender_state(SenderState { transfers: self.files.outgoing.list_transfers(held_file_ids), timer });
         let is_standalone = payload.list_part_keys().is_empty();
         let receipts = self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), is_standalone);
         Payload { receipts, ..payload }

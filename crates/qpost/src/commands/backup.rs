@@ -19,6 +19,9 @@ use crate::output::{print_json, print_line, print_remark};
 
 const LATER_MAIL_DISCLOSURE: &str = "The file also decrypts the mail that you receive later, even after you delete it, \
     until you make two more backups or run `qpost client forget-backups`.";
+const DUE_ERASURE_WARNING: &str = "This restored client has not read its waiting mail since a deletion, so the file can lack \
+    the key of that mail, or have the key of a deleted message. Write another one after the client has been online, and keep \
+    the earlier backup until then.";
 
 /// Runs `qpost client backup`.
 pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
@@ -31,6 +34,7 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
         Err(error) => return Err(error.into()),
     }
     let (is_encrypted, has_passphrase) = (Identity::is_encrypted(&environment)?, passphrase.is_some());
+    let has_exposing_secret = client.get_status().is_ok_and(|status| status.backups.is_secret_erasure_due);
     let mut bytes = client.create_backup_with_passphrase(passphrase)?;
     let key_id = find_backup_key_id(&bytes)?;
     if let Err(error) = create_durable_file(path, &bytes) {
@@ -44,6 +48,9 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     };
     let confirmation = key_id.map(|id| confirm_backup(&client, id, path, &mut bytes));
     print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))?;
+    if has_exposing_secret && key_id.is_some() {
+        print_remark(DUE_ERASURE_WARNING);
+    }
     let cause = match confirmation {
         Some(Ok(())) => return print_line(LATER_MAIL_DISCLOSURE),
         Some(Err(error)) => format!("{error:#}"),

@@ -388,6 +388,28 @@ fn later_backup_reads_mail_for_the_restored_one_unless_a_deletion_has_erased_its
 }
 
 #[test]
+fn backup_after_a_deletion_reads_the_waiting_mail_and_keeps_the_erasure_due() {
+    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+    bob.receive_cell(&carol, &carol.send_message(&bob, "old note", 0), None);
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    let (cell, bob) = (alice.send_message(&bob, "waiting", 3), restore_from_backup(&backup, 7));
+    run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX));
+    let bob = restore_from_backup(&bob.write_backup(), 9);
+    bob.receive_cell(&alice, &cell, None);
+    assert_eq!(bob.list_texts(), ["waiting"]);
+    assert!(run_call(bob.client.get_status()).backups.is_secret_erasure_due);
+}
+
+#[test]
+fn moved_store_reports_its_held_message_before_any_update() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "queued");
+    let moved = Party::open(alice.disk.copy_files(), 7);
+    assert_eq!(moved.client.store.read(|records| records.count_releasable_messages()).unwrap(), 1);
+}
+
+#[test]
 fn neither_a_retry_nor_a_late_cell_revives_a_withdrawn_key() {
     let (alice, bob) = create_answered_pair();
     let backup = bob.write_backup();

@@ -73,6 +73,41 @@ fn held_file_arrives_after_its_release_with_or_without_a_saved_caption() {
     }
 }
 
+/// Returns a sender that is restored during the transfer of a file, and its recipient, which has read its cells since.
+fn create_pair_with_held_file((alice, bob): (Party, Party)) -> (Party, Party, u64) {
+    let id = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 40_000));
+    transfer_cells(&alice, &bob, 10..13);
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+    exchange_cells(&alice, &bob, 20..60);
+    (alice, bob, id)
+}
+
+#[test]
+fn caption_of_a_held_file_does_not_disappear() {
+    let (alice, bob, _) = create_pair_with_held_file(super::erasure::create_timed_pair());
+    assert_eq!(bob.expire_messages(61).0, 1);
+    alice.release_messages();
+    exchange_cells(&alice, &bob, 60..130);
+    assert!(bob.get_last_file().is_complete);
+}
+
+#[test]
+fn removal_of_a_held_file_reports_that_it_may_arrive_and_tells_the_recipient() {
+    for is_deletion in [false, true] {
+        let (alice, bob, id) = create_pair_with_held_file(create_answered_pair());
+        if is_deletion {
+            let deletion = run_call(alice.client.delete_message(MessageReference::Outbox(id)));
+            assert_eq!(deletion.messages[0].outcome, crate::DeletionOutcome::MayArrive);
+        } else {
+            let cancellation = alice.update(|records| records.cancel_messages(id, false));
+            assert!(cancellation.may_arrive && !cancellation.is_caption_saved);
+        }
+        assert!(bob.get_last_file().is_arriving());
+        exchange_cells(&alice, &bob, 60..70);
+        assert!(bob.get_last_file().is_cancelled);
+    }
+}
+
 #[test]
 fn release_is_refused_while_the_recipient_is_blocked() {
     let (alice, bob) = create_answered_pair();

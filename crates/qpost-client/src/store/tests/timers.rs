@@ -48,15 +48,21 @@ fn create_recipient() -> Party {
 
 #[test]
 fn correction_of_the_clock_between_two_runs_shortens_no_timer() {
-    for error_minutes in [-58, 58] {
+    // A timer that no later round has confirmed can have started after the correction, so it gains the 3 minutes until then.
+    for (error_minutes, is_confirmed, end_minute) in
+        [(-58, true, 60), (-58, false, 63), (58, true, 60), (58, false, 60)]
+    {
         let bob = create_recipient();
-        bob.synchronize_at([error_minutes, 0]);
+        bob.synchronize_at([error_minutes - 1, -1]);
         bob.update_at([error_minutes, 0], |records| records.start_shown_timer(1, false));
+        if is_confirmed {
+            bob.synchronize_at([error_minutes + 2, 2]);
+        }
         // The stored offset is wrong until the first round.
         assert_eq!(bob.count_inbox_at([3, 3 - error_minutes]), 1, "L451");
         assert_eq!(bob.count_inbox_at([4, 4]), 1, "L451");
         bob.synchronize_at([4, 4]);
-        assert_eq!([59, 61].map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 0], "L451");
+        assert_eq!([end_minute - 1, end_minute + 1].map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 0], "L451");
     }
 }
 
@@ -79,6 +85,25 @@ fn timer_that_starts_under_a_wrong_date_lasts_its_lifetime() {
         bob.synchronize_at([DAY_MINUTES; 2]);
         assert_eq!([59, 61].map(|minutes| bob.count_inbox_at([DAY_MINUTES + minutes; 2])), [1, 0], "L451");
     }
+}
+
+#[test]
+fn second_step_back_shortens_no_timer_that_started_after_the_first() {
+    let bob = create_recipient();
+    bob.synchronize_at([0; 2]);
+    bob.update_at([-60 * DAY_MINUTES; 2], |records| records.start_shown_timer(1, false));
+    let counts = [-60 * DAY_MINUTES - 10, DAY_MINUTES, DAY_MINUTES + 59, DAY_MINUTES + 61];
+    assert_eq!(counts.map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 1, 1, 0]);
+}
+
+/// Its readings equal those of a correction after 3 minutes, which must not end the timer.
+#[test]
+#[should_panic(expected = "S544")]
+fn stopped_client_with_a_slow_clock_erases_a_due_message() {
+    let bob = create_recipient();
+    bob.synchronize_at([-58, 0]);
+    bob.update_at([-58, 0], |records| records.start_shown_timer(1, false));
+    assert_eq!(bob.count_inbox_at([3, 61]), 0, "S544: the message outlasts its expiry");
 }
 
 #[test]
@@ -156,6 +181,65 @@ fn text_that_is_written_after_a_change_disappears_although_its_writer_had_not_fe
     bob.receive_cell(&alice, &notice, None);
     assert_eq!([alice.list_lifetimes(&bob), bob.list_lifetimes(&alice)], [[None, Some(60), Some(60)]; 2], "S501");
     assert_eq!(bob.expire_messages(2), (1, 1));
+}
+
+/// Returns the lifetimes of a text at its recipient and its writer. The recipient changes the setting in minutes 0 and 2, and the
+/// writer, who has fetched neither change, writes in `written_minute`.
+fn find_lifetimes_of_offline_text(lifetimes: [Option<u32>; 2], written_minute: i64) -> [Option<u32>; 2] {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..2);
+    let notices = [0, 1].map(|index| {
+        alice
+            .update_at([2 * index as i64; 2], |records| records.change_timer_setting(bob.contact.id, lifetimes[index]));
+        alice.send_message(&bob, "notice", 2 + index as Round)
+    });
+    let content = CompressedContent::from_text("reply");
+    bob.update_at([written_minute; 2], |records| {
+        records.queue_message(alice.contact.clone(), "reply".into(), &content).map(drop)
+    });
+    transfer_cells(&bob, &alice, 4..5);
+    bob.receive_cell(&alice, &notices[0], Some(3));
+    bob.receive_cell(&alice, &notices[1], None);
+    [alice.list_lifetimes(&bob)[3], bob.list_lifetimes(&alice)[1]]
+}
+
+#[test]
+fn text_that_is_written_between_two_unfetched_changes_has_the_first_lifetime() {
+    for second_lifetime in [Some(60), None] {
+        assert_eq!(find_lifetimes_of_offline_text([Some(120), second_lifetime], 1), [Some(120); 2]);
+    }
+}
+
+#[test]
+fn text_that_is_written_after_two_unfetched_changes_has_the_second_lifetime() {
+    for second_lifetime in [None, Some(3600)] {
+        assert_eq!(find_lifetimes_of_offline_text([Some(120), second_lifetime], 3), [second_lifetime; 2]);
+    }
+}
+
+/// Returns the lifetime of a text of minute 0 at its recipient, which was last online in `online_minute`, and has then set a
+/// lifetime while its clock showed minute -50.
+fn find_lifetime_after_backdated_change(online_minute: i64) -> Option<u32> {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..2);
+    let content = CompressedContent::from_text("earlier");
+    bob.update(|records| records.queue_message(alice.contact.clone(), "earlier".into(), &content));
+    let cell = bob.submit_cell(2, DELIVERED).unwrap();
+    alice.synchronize_at([online_minute; 2]);
+    alice.update_at([-50; 2], |records| records.change_timer_setting(bob.contact.id, Some(60)));
+    alice.receive_cell(&bob, &cell, None);
+    alice.list_lifetimes(&bob)[1]
+}
+
+#[test]
+fn change_under_a_slow_clock_reaches_no_text_from_before_its_client_was_last_online() {
+    assert_eq!(find_lifetime_after_backdated_change(1), None);
+}
+
+#[test]
+#[should_panic(expected = "L542")]
+fn change_under_a_slow_clock_gives_no_earlier_text_a_timer() {
+    assert_eq!(find_lifetime_after_backdated_change(-1), None, "L542: a text from before the change has a timer");
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl StoredParty {
     fn open_party(&self, is_restored: bool, seed: u64) -> Party {
         let party =
             if is_restored { restore_from_backup(&self.backup, seed) } else { Party::open(self.create_disk(), seed) };
-        party.release_messages();
+        assert!(party.release_messages() == 0 || is_restored, "an upgrade in place holds a message");
         party
     }
 }

@@ -154,9 +154,10 @@ impl OutgoingFiles {
         self.transfers.is_empty()
     }
 
-    /// Returns the list of the files of which the peer can know.
-    pub fn list_transfers(&self) -> TransferList {
-        TransferList::from_ids(self.transfers.iter().filter(|(_, transfer)| transfer.has_left).map(|(&id, _)| id))
+    /// Returns the list of the files of which the peer can know. `held_ids` are the extracted ones that can still be resumed.
+    pub fn list_transfers(&self, held_ids: &[MessageId]) -> TransferList {
+        let ids = self.transfers.iter().filter(|(_, transfer)| transfer.has_left).map(|(id, _)| id);
+        TransferList::from_ids(BTreeSet::from_iter(ids.chain(held_ids).copied()).into_iter())
     }
 
     /// Iterates over the oldest transfers that fit into [`MAX_UNCONFIRMED_CHUNKS`].

@@ -132,7 +132,7 @@ impl Simulation<'_> {
         for (&(sender, id), &index) in &self.text_indices {
             let text = &self.texts[index];
             let Some(file) = text.file.as_ref().filter(|_| sender != side) else { continue };
-            let has_reason = text.is_cancelled
+            let has_reason = (text.is_cancelled && !text.was_held)
                 || file.is_withdrawn
                 || self.is_restored[side]
                 || file.restore_row_count.is_some_and(|row_count| row_count <= first_pending_row);

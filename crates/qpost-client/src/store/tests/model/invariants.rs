@@ -287,7 +287,9 @@ impl Simulation<'_> {
             let has_gap =
                 self.iter_uncancelled(1 - side, 0..index).last().is_some_and(|previous| !log.is_shown(previous));
             // A released text has its position in the order again.
-            let has_gap = has_gap || self.texts[..index].iter().any(|text| text.sender != side && text.was_held);
+            let is_missing_release =
+                |(earlier, text): (usize, &Text)| text.sender != side && text.was_held && !log.is_shown(earlier);
+            let has_gap = has_gap || self.texts[..index].iter().enumerate().any(is_missing_release);
             let cells = log.read_rows.iter().map(|&row| self.network.get_cell(row));
             let is_gap_active = cells
                 .filter(|cell| cell.submission.round >= self.texts[index].header_rounds[0])
