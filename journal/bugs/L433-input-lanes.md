@@ -24,3 +24,5 @@ Replacing it at once was tried, and gave every network of 50 or more servers a s
 | 100, 1,000 | 22, 21 | 18,205, 19,135 | 60,661, 61,591 | 17.31 MB, 17.39 MB |
 | 500, 5,000 | 108, 101 | 23,165, 24,715 | 68,105, 69,655 | 19.69 MB, 19.82 MB |
 | 1,000, 50,000 | 215, 201 | 33,240 in both | 111,724 in both | 149.39 MB, 149.26 MB |
+
+With 500 servers, an encoded upload now has 24,036 bytes, and its shares 51,600. The test that pins these sizes had 23,000 and 49,000, and now has 24,200 and 51,800.

@@ -391,10 +391,10 @@ mod tests {
     }
 
     #[test]
-    fn reference_upload_is_below_23_kilobytes_and_its_shares_below_49() {
+    fn reference_upload_is_below_25_kilobytes_and_its_shares_below_52() {
         let Submission { upload, shares, .. } = Submission::new(500);
-        assert!(encode(&upload).len() < 23_000);
-        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 49_000);
+        assert!(encode(&upload).len() < 24_200);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 51_800);
     }
 
     #[test]
