@@ -270,6 +270,11 @@ impl Group {
         self.epochs.get(&number).is_some_and(|known| known.epoch.key.is_some())
     }
 
+    /// Returns whether this client has the key of epoch `number`, and knows of no later epoch without it.
+    fn has_keys_since(&self, number: u64) -> bool {
+        self.has_key(number) && self.epochs.range(number..).all(|(_, known)| known.epoch.key.is_some())
+    }
+
     fn insert_epoch(&mut self, epoch: GroupEpoch, first_member_epoch: u64) {
         let number = epoch.number;
         self.newest_epoch = self.newest_epoch.max(number);
@@ -541,9 +546,12 @@ impl Group {
     /// Records that a cell of `sender` in `row` was undecryptable. An owner knows more than its own cells, unless it is restored.
     pub fn handle_undecrypted_cell(&mut self, sender: ClientId, row: u64) {
         let is_informed = self.ownership.as_ref().is_some_and(|ownership| ownership.restored_change_count.is_none());
-        if self.owner == Some(sender) && !is_informed && self.membership != Membership::Left {
+        if self.owner == Some(sender) && !is_informed {
+            // A client that has left can be invited again by an earlier cell.
             self.undecrypted_row = self.undecrypted_row.max(Some(row));
-            self.reply = self.reply.and(Some(Transmission::Queued));
+            if self.membership != Membership::Left {
+                self.reply = self.reply.and(Some(Transmission::Queued));
+            }
         }
     }
 
@@ -693,7 +701,7 @@ impl Group {
     /// Decrypts and authenticates the `body` in `row` that the entry of submission `id` has named. Its writer has `link_key`.
     pub fn open_cell(&self, id: SubmissionId, link_key: &ExchangeKey, row: u64, body: &[Fp]) -> Option<OpenedCell> {
         let writer = id.client;
-        let (known, CellContent { start, payload, mut omissions }) =
+        let (known, CellContent { start, mut payload, mut omissions }) =
             self.iter_keys(writer).find_map(|(known, key)| Some((known, open_cell(key, id, link_key, body)?)))?;
         let mut later_epochs = self.epochs.range(known.epoch.number..).map(|(_, later)| &later.epoch);
         if later_epochs.any(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row)
@@ -703,11 +711,16 @@ impl Group {
         }
         // A client that was added again can still read a predecessor from its earlier membership.
         let keys = self.iter_keys(writer).filter(|_| is_rule_enabled!(AwaitEarlierMembership));
-        let first_epochs = keys.map(|(other, _)| other.first_member_epoch).chain(self.missing_epoch);
+        let earlier_key = self.missing_epoch.filter(|&number| number < known.first_member_epoch);
+        let first_epochs = keys.map(|(other, _)| other.first_member_epoch).chain(earlier_key.map(|_| 0));
         let first_epoch = first_epochs.fold(known.first_member_epoch, u64::min);
         let is_first = start.previous_epoch.is_none_or(|number| number < first_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);
-        omissions.retain(|omission| omission.epoch < known.first_member_epoch);
+        if start.previous_epoch.is_some_and(|number| number < known.first_member_epoch) {
+            // No text from before this membership is resent to this client.
+            payload.raise_floor(start.sequence);
+        }
+        omissions.retain(|omission| omission.epoch < known.first_member_epoch && !self.has_keys_since(omission.epoch));
         Some(OpenedCell::Accepted { payload, first_sequence, omissions })
     }
 }

@@ -296,7 +296,8 @@ impl Group {
 
     /// Records all of `changes` for the next epoch, or none. The user has requested them at `unix_millis`.
     ///
-    /// The addition of a member repeats its invitation, because it may have left or declined.
+    /// The addition of a member repeats its invitation, because it may have left or declined. A change of the role of one that
+    /// has joined does not, so that it undoes no departure.
     pub fn request_changes(&mut self, changes: &[Change], unix_millis: u64) -> Result<(), ChangeError> {
         let (old_members, own_id) = (self.list_members(), self.own_id);
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
@@ -323,12 +324,14 @@ impl Group {
         ownership.changes.extend(requests.into_iter().filter(|_| members != old_members));
         let is_added =
             |id| changes.iter().any(|change| matches!(*change, Change::Add { id: other, .. } if other == id));
-        for &Member { id, first_epoch, .. } in
+        for member @ &Member { id, first_epoch, .. } in
             members.iter().filter(|member| member.id != own_id && is_added(member.id))
         {
             if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
                 ownership.invitations.insert(id, Invitation { unix_millis, round: 0 });
-            } else {
+            } else if old_members.contains(member)
+                || ownership.deliveries.get(&id).is_none_or(|known| !known.has_joined)
+            {
                 ownership.invitations.entry(id).or_default().round = Round::MAX;
                 if !ownership.has_changes() {
                     ownership.requeue_snapshot(id);

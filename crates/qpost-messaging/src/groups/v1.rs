@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, Round};
 use serde::Deserialize;
@@ -114,6 +115,18 @@ impl From<V1Group> for Group {
         if let Some(ownership) = group.ownership.as_mut().filter(|_| group.members.is_empty()) {
             // No epoch has started, so nobody can have been added after the invitations.
             ownership.record_text(MessageId::default());
+        }
+        // A blocked or revoked writer has had no notice of its removal.
+        let writer_ids = group.list_all_writers();
+        if let Some(Ownership { deliveries, exclusions, .. }) = &mut group.ownership {
+            for id in
+                writer_ids.into_iter().filter(|&id| old.members.iter().all(|member| get_ledger_id(member.id) != id))
+            {
+                let removal = exclusions.get(&id).and_then(|exclusions| exclusions.last()).map(|&(_, start)| start);
+                if deliveries.keys().all(|&other| get_ledger_id(other) != id) {
+                    deliveries.insert(id, Delivery { removal, round: Some(0), is_suspended: true, ..Delivery::NEW });
+                }
+            }
         }
         group.writer.barrier = old.barrier;
         group

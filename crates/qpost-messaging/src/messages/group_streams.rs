@@ -75,10 +75,13 @@ impl Outgoing {
     /// Reports the texts with `outbox_ids` as not sent. The caller then detaches them like deleted ones, so that no later text
     /// waits for them.
     pub fn hold_group_texts(&mut self, outbox_ids: &[u64]) -> Vec<Transition> {
-        let is_held = |message: &&mut UnconfirmedMessage| {
-            message.outbox_id.is_some_and(|id| outbox_ids.contains(&id)) && !message.is_queued()
+        let is_held = |message: &&mut UnconfirmedMessage| message.outbox_id.is_some_and(|id| outbox_ids.contains(&id));
+        let hold_text = |message: &mut UnconfirmedMessage| {
+            // The last texts are cancelled then, so that their successor reports no gap.
+            message.was_saved = false;
+            if message.is_queued() { None } else { message.requeue_parts() }
         };
-        self.messages.values_mut().filter(is_held).filter_map(UnconfirmedMessage::requeue_parts).collect()
+        self.messages.values_mut().filter(is_held).filter_map(hold_text).collect()
     }
 
     /// Inserts a deleted message without a header before the texts whose header has not left, unless an earlier one is queued. A floor
@@ -172,6 +175,15 @@ impl Outgoing {
     pub fn remove_expired_messages(&mut self, first_row: u64) -> Vec<(u64, usize)> {
         let expired = self.messages.extract_if(.., |_, message| message.is_expired(first_row));
         expired.filter_map(|(_, message)| Some((message.outbox_id?, message.parts.len()))).collect()
+    }
+}
+
+impl Payload {
+    /// Raises the floor to the message with `sequence`, if this payload has its header.
+    pub(crate) fn raise_floor(&mut self, sequence: u64) {
+        let part =
+            self.parts.iter().find(|part| part.header.as_ref().is_some_and(|header| header.sequence == sequence));
+        self.floor = self.floor.max(part.map(|part| part.id).unwrap_or_default());
     }
 }
 

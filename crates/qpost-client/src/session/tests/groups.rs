@@ -179,3 +179,24 @@ fn replacement_of_a_writer_at_the_limit_applies_both_roles() {
     let readers = card.members.into_iter().filter(|member| !member.is_writer);
     assert_eq!(Vec::from_iter(readers.map(|member| member.name)), ["client1"], "W518");
 }
+
+#[test]
+fn newcomer_is_told_of_the_text_of_an_absent_writer_that_leaves_after_its_delivery() {
+    let mut network = start_group(3, &[1]);
+    network.simulation.crash_host(network.clients[1].host);
+    network.change_members(0, &[2], &[]);
+    network.run_rounds(10.0);
+    network.accept_group(2);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(0.01);
+    network.queue_group_text(1, "last report");
+    for _ in 0..20 {
+        if network.list_states(1) != [MessageState::Delivered] {
+            network.run_rounds(1.0);
+        }
+    }
+    assert_eq!(network.list_states(1), [MessageState::Delivered]);
+    network.leave_group(1);
+    network.run_rounds(12.0);
+    assert!(network.list_texts(0) == ["last report"] && network.has_loss_notice(2), "W305");
+}

@@ -53,8 +53,8 @@ pub struct Client {
     sealed_messages: BTreeMap<MessageId, SealedMessage>,
     /// By the index of the text.
     pub outbox: BTreeMap<usize, (MessageId, MessageState)>,
-    /// The texts that have left `outbox`, and wait for their release.
-    pub held_indices: BTreeSet<usize>,
+    /// The texts that have left `outbox`, and wait for their release, each with the round in which it was held.
+    pub held_indices: BTreeMap<usize, Round>,
     pub inbox: Vec<ShownText>,
     /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
     pub rejected_indices: BTreeSet<usize>,
@@ -88,7 +88,7 @@ impl Client {
             run_tag: 0,
             sealed_messages: BTreeMap::new(),
             outbox: BTreeMap::new(),
-            held_indices: BTreeSet::new(),
+            held_indices: BTreeMap::new(),
             inbox: Vec::new(),
             rejected_indices: BTreeSet::new(),
             excluded_indices: BTreeSet::new(),
@@ -299,7 +299,7 @@ impl Client {
         group.update_audiences(outgoing);
         for index in outbox_ids.into_iter().map(|id| id as usize) {
             self.sealed_messages.remove(&self.outbox.remove(&index).unwrap().0);
-            self.held_indices.insert(index);
+            self.held_indices.insert(index, round);
         }
         self.apply_transitions(Vec::new());
     }

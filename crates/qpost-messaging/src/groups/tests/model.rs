@@ -109,6 +109,8 @@ enum Invariant {
 struct Text {
     writer: ClientId,
     round: Round,
+    /// The newest epoch that its writer knew.
+    epoch: u64,
     /// The clients that had never been added.
     stranger_ids: BTreeSet<ClientId>,
     /// The clients that must never have the key of a cell of it.
@@ -149,6 +151,8 @@ struct Model {
     unaware_ids: BTreeSet<ClientId>,
     /// The round of each client's latest restore.
     restore_rounds: BTreeMap<ClientId, Round>,
+    /// The members and the last round of each epoch.
+    epochs: BTreeMap<u64, (Vec<Member>, Round)>,
     texts: Vec<Text>,
     /// The keys that were sent to each client.
     keys: BTreeSet<(ClientId, [u8; 32])>,
@@ -188,6 +192,7 @@ impl Model {
             revoked_ids: BTreeSet::new(),
             unaware_ids: BTreeSet::new(),
             restore_rounds: BTreeMap::new(),
+            epochs: BTreeMap::new(),
             texts: Vec::new(),
             keys: BTreeSet::new(),
             forbidden_keys: BTreeMap::new(),
@@ -271,6 +276,7 @@ impl Model {
         self.texts.push(Text {
             writer,
             round: self.network.round,
+            epoch: self.clients[writer.0 as usize].group.as_ref().unwrap().newest_epoch,
             stranger_ids: self.stranger_ids.clone(),
             excluded_ids: iter_ids().filter(is_excluded).collect(),
             reader_ids: self.member_ids.iter().copied().filter(|&id| id != writer).collect(),
@@ -470,6 +476,9 @@ impl Model {
         let listed_ids = self.list_member_ids(OWNER);
         let owner = self.clients[0].group.as_ref().unwrap();
         let (obstacle, is_removal_pending) = (owner.find_obstacle(&ClientSet::default()), owner.is_removal_pending());
+        if let Some(known) = owner.epochs.get(&owner.newest_epoch) {
+            self.epochs.insert(owner.newest_epoch, (owner.members.clone(), known.epoch.rounds.end));
+        }
         let is_complete = owner.count_pending_notices()[1] == 0;
         // The user also tries it before the client asks for it.
         let rate = if obstacle == Some(Obstacle::UnconfirmedMembers) { 0.2 } else { 0.02 };
@@ -571,7 +580,11 @@ impl Model {
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
         // A restart can cause a resend that follows the reader's own removal.
         let is_excluded = client.excluded_indices.contains(&index) && !self.network.rollbacks.is_empty();
-        keys.is_empty() || keys.contains(&false) || is_excluded || client.expiry_round > Some(self.texts[index].round)
+        // A restored writer can lack a text that it had to resend.
+        (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
+            || keys.contains(&false)
+            || is_excluded
+            || client.expiry_round > Some(self.texts[index].round)
     }
 
     fn check_inbox(&mut self, id: ClientId, writer: ClientId) {
@@ -610,11 +623,14 @@ impl Model {
         }
         for (index, (_, state)) in outbox {
             let is_due = state == MessageState::Delivered && self.texts[index].reader_ids.contains(&id);
-            if !is_due || self.network.revoked_ids.contains(writer) || shown.iter().any(|text| text.index == index) {
+            let is_revoked = [id, writer].into_iter().any(|id| self.network.revoked_ids.contains(id));
+            if !is_due || is_revoked || shown.iter().any(|text| text.index == index) {
                 continue;
             }
             let has_gap = shown.iter().find(|text| text.index > index).is_some_and(|text| text.missing_count > 0);
-            let has_notice = has_gap || client.loss_rounds.last() >= Some(&self.texts[index].round);
+            let has_notice = has_gap
+                || client.group.as_ref().is_some_and(Group::has_expired_last_key)
+                || client.loss_rounds.last() >= Some(&self.texts[index].round);
             // A restored owner can lack the removal that has caused a rejection, so the writer cannot learn of it.
             let is_rejected = client.rejected_indices.contains(&index) && self.restore_rounds.contains_key(&OWNER);
             let is_excused = has_notice && (is_rejected || self.is_unavailable(&client, index));
@@ -622,10 +638,31 @@ impl Model {
         }
     }
 
+    /// Returns whether the epochs since the one that the writer knew give a cause to hold the text with `index` in `round`.
+    fn may_hold_text(&self, index: usize, round: Round) -> bool {
+        let &Text { writer, epoch, .. } = &self.texts[index];
+        let epochs = Vec::from_iter(self.epochs.range(epoch..=round.max(epoch)).map(|(_, epoch)| epoch));
+        let has_writer = |members: &[Member]| members.iter().any(|member| member.id == writer && member.is_writer);
+        let count_changes = |[from, to]: [usize; 2]| {
+            let is_kept = |old: &Member, members: &[Member]| {
+                members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch))
+            };
+            epochs.windows(2).filter(|pair| pair[from].0.iter().any(|old| !is_kept(old, &pair[to].0))).count()
+        };
+        // After two additions, the writer can lack the members of the epoch between them.
+        let has_no_old_key = count_changes([0, 1]) > 0
+            || count_changes([1, 0]) > 1
+            || epochs.first().is_some_and(|first| first.1 <= round);
+        let is_closed_by_copy = self.restore_rounds.contains_key(&OWNER) && self.removed_ids.contains(&OWNER);
+        !epochs.iter().all(|(members, _)| has_writer(members))
+            || (count_changes([1, 0]) > 0 && has_no_old_key)
+            || self.departed_ids.contains(&writer)
+            || self.has_confirmed
+            || is_closed_by_copy
+    }
+
     fn check_client(&mut self, id: ClientId) {
-        if !self.network.revoked_ids.contains(id) {
-            iter_ids().for_each(|writer| self.check_inbox(id, writer));
-        }
+        iter_ids().for_each(|writer| self.check_inbox(id, writer));
         let client = self.clients[id.0 as usize].clone();
         let has_long_absence = self.absences.iter().any(|(_, rounds)| rounds.end - rounds.start > 12);
         let has_lost_rows = !self.network.rollbacks.is_empty() || has_long_absence;
@@ -635,8 +672,11 @@ impl Model {
         self.check_invariant(Invariant::NoFalseGap, has_no_notice, || format!("{id} has a notice"));
         let withholds_nothing = client.count_withheld_messages() == 0 || has_lost_rows || !is_unchanged;
         self.check_invariant(Invariant::NoFalseGap, withholds_nothing, || format!("{id} withholds a text"));
-        let holds_nothing = client.held_indices.is_empty() || !is_unchanged;
-        self.check_invariant(Invariant::Progress, holds_nothing, || format!("{id} holds a text"));
+        for (&index, &round) in &client.held_indices {
+            self.check_invariant(Invariant::Progress, self.may_hold_text(index, round), || {
+                format!("{id} holds text {index}")
+            });
+        }
         let owner = self.clients[0].group.clone().unwrap();
         let is_closed = owner.membership != Membership::Left || owner.count_pending_notices() == [0; 2];
         self.check_invariant(Invariant::Progress, is_closed, || "the closing is incomplete".into());
@@ -668,7 +708,7 @@ fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletio
     if !model.violations.is_empty() && removed_rule.is_none() {
         println!("seed {seed}: {:?}\n{}", model.violations, model.describe_run());
     }
-    assert!(model.network.rows.len() > 10, "seed {seed} has sent nothing");
+    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing");
     model.violations
 }
 
@@ -687,10 +727,17 @@ fn seeds_with_deletions_violate_no_invariant() {
 fn formerly_failing_seeds_violate_no_invariant() {
     let seeds = [
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
-        1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362,
+        1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
+}
+
+/// The confirmed list omits a writer that the original has added, and that goes on with its key.
+#[test]
+#[should_panic(expected = "L531")]
+fn seed_with_a_confirmation_that_omits_a_writer_violates_no_invariant() {
+    assert_eq!(list_violations(32523, None), BTreeSet::new(), "L531");
 }
 
 fn read_seeds(default_range: &str) -> Range<u64> {
@@ -727,6 +774,7 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::WaitAfterRevocation, Invariant::Secrecy, 29),
         (Rule::HoldAfterConfirmation, Invariant::Secrecy, 123),
         (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 427),
+        (Rule::ResendAfterRollback, Invariant::NoLoss, 15),
         (Rule::ReportLoss, Invariant::NoLoss, 183),
         (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 29),
         (Rule::AwaitEarlierMembership, Invariant::Order, 30),

@@ -320,13 +320,91 @@ fn omission_precedes_its_text_and_has_the_time_of_the_release() {
 }
 
 #[test]
-fn member_that_has_left_answers_the_repeated_invitation_that_it_declines() {
-    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(25));
-    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: false }, 3);
-    member.leave_group();
+fn departure_outlasts_a_change_of_role_and_a_repeated_invitation_that_is_declined() {
+    for is_writer in [false, true] {
+        let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(25));
+        deliver_reply(&mut member, &mut owner);
+        apply_change(&mut owner, Change::Add { id: MEMBER, is_writer }, 3);
+        member.leave_group();
+        member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+        assert_eq!(member.membership == Membership::Invited, is_writer);
+        member.leave_group();
+        assert!(member.is_reply_due());
+        deliver_reply(&mut member, &mut owner);
+        assert!(owner.list_members().iter().all(|member| member.id != MEMBER));
+    }
+}
+
+#[test]
+fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(26));
+    deliver_snapshots(&mut owner);
+    [(3, MEMBER), (4, OTHER)].into_iter().for_each(|(round, id)| apply_change(&mut owner, Change::Remove(id), round));
+    let pending_flags = [ClientId(0), OTHER, MEMBER].map(|id| {
+        owner.poll_snapshot(id, SUBMISSION);
+        owner.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 50 });
+        owner.is_removal_pending()
+    });
+    assert_eq!(pending_flags, [true, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "L531")]
+fn confirmation_of_a_restored_owner_brings_no_removed_member_back() {
+    let (mut original, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(27));
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(OTHER), 3);
+    writer.handle_snapshot(deliver_snapshots(&mut original).unwrap(), 0);
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 4);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 5);
+    writer.handle_snapshot(deliver_snapshots(&mut restored).unwrap(), 0);
+    assert!(
+        send_text(&mut writer, &mut Conversation::default(), 6, 60).is_none(),
+        "L531: the removed member has the key"
+    );
+}
+
+#[test]
+fn returning_member_gets_no_omission_for_a_key_that_it_has() {
+    let (rng, owner_id) = (&mut Rng::seed_from_u64(28), ClientId(0));
+    let (mut owner, mut member) = create_lagging_member(rng);
     member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
-    member.leave_group();
-    assert!(member.is_reply_due());
-    deliver_reply(&mut member, &mut owner);
-    assert!(owner.list_members().iter().all(|member| member.id != MEMBER));
+    owner.handle_reply(MEMBER, (2, 0), Reply::Returned);
+    apply_reading(&mut owner, 3);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    let omissions = [1, 2].map(|epoch| Omission { epoch, unix_millis: u64::MAX }).to_vec();
+    let content = CellContent { start: EpochStart::UNKNOWN, payload: Payload::default(), omissions };
+    let (id, secret) = (SubmissionId { round: 4, client: owner_id }, get_link_secret(owner_id));
+    let body = seal_cell(&Secret::from_bytes(*get_key(&owner, 3)), &secret, id, &content, rng);
+    let cell = member.open_cell(id, &secret.get_public_key(), 40, &body);
+    assert!(matches!(cell, Some(OpenedCell::Accepted { omissions, .. }) if omissions.is_empty()), "W533");
+}
+
+/// Returns the messages of a writer that is removed from row 30 on, and whose text was confirmed with 31 rows, and the held ones.
+fn send_text_around_removal() -> (Conversation, Vec<u64>) {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(29));
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 1, 31).unwrap();
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+    let held_ids = writer.list_held_texts(&conversation.outgoing, 4);
+    (conversation, held_ids)
+}
+
+#[test]
+fn last_held_text_returns_its_sequence_number() {
+    let (Conversation { mut outgoing, .. }, held_ids) = send_text_around_removal();
+    outgoing.hold_group_texts(&held_ids);
+    outgoing.handle_deletion(|id| held_ids.contains(&id));
+    assert_eq!((held_ids, outgoing.get_next_sequence()), (vec![1], 0), "W535");
+}
+
+/// The text was committed in its own round, two before the removal, and its writer got the confirmation late.
+#[test]
+#[should_panic(expected = "W534")]
+fn text_that_was_committed_before_the_removal_of_its_absent_writer_is_not_held() {
+    assert_eq!(send_text_around_removal().1, [0; 0], "W534");
 }
