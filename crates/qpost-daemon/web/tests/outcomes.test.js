@@ -40,8 +40,11 @@ before(async () => {
   await retryUntilSuccess(() => network.runQpost("contacts --dir ana --accept Kiona"));
   daemon.kill();
   await once(daemon, "exit");
-  await runCommand("send Ana --also Ben Regretted");
+  // This text never leaves the original, so no receipt can end its hold after the restore.
+  await runCommand("send Ben Withdrawn");
   await runCommand("client backup backup.bin");
+  await runCommand("cancel 0");
+  await runCommand("send Ana --also Ben Regretted");
   await runCommand("contacts --block Ben");
   daemon = network.startProcess("client run --dir kiona");
   page = await openClientPage("kiona", DESKTOP);
@@ -104,15 +107,15 @@ test("a restored client shows where its held messages are, and sends one only af
   await once(daemon, "exit");
   await network.runQpost("client restore --dir restored backup.bin");
   network.startProcess("client run --dir restored --no-proxy");
-  await retryUntilSuccess(() => network.runQpost("contacts --dir restored --accept client0"));
   page = await openClientPage("restored", DESKTOP);
-  await page.getByText("2 messages held until you send or delete them").waitFor();
+  await page.getByText("1 message held until you send or delete it").waitFor();
   await clickButton(/^Ben.*A held message waits for you/);
   await clickButton("Send now");
   await page.getByText("You may have sent or cancelled this message").waitFor();
   await checkView(page, "release");
   await clickButton("Send it");
-  await page.getByText("1 message held until you send or delete it").waitFor();
+  await page.locator(".sent", { hasText: "Withdrawn" }).getByText("Delivered").waitFor();
+  await page.getByText("held until you send").waitFor({ state: "hidden" });
 });
 
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
