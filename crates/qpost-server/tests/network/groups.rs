@@ -235,6 +235,19 @@ fn announcements_reach_online_and_absent_clients_only_from_the_current_announcer
     cluster.assert_texts(3, 40, &["0a", "1a"]);
 }
 
+/// An announcement in the last lines of a page is sent again.
+#[test]
+#[should_panic(expected = "W507")]
+fn saved_announcement_keeps_its_state_without_a_fault() {
+    let mut cluster = start_cluster(4, 2, Default::default());
+    cluster.set_announcers(0..1);
+    for index in 0..150 {
+        cluster.announce_text(0, &index.to_string());
+        cluster.run_rounds(1);
+        assert_eq!(cluster.clients[0].1.lock().resend_count, 0, "W507: a saved announcement is resending");
+    }
+}
+
 #[test]
 fn revocation_removes_a_member_and_holds_texts_until_the_owner_has_changed_the_key() {
     let mut cluster = start_group(5, 4, 4, Default::default());

@@ -71,8 +71,9 @@ impl StoredNetwork {
     pub fn release_messages(&mut self, client: &Client) {
         let client = client.clone();
         let release_messages = |_| async move {
-            // The first update detects the copy.
-            client.set_idle_seconds(None).await.unwrap();
+            let status = client.get_status().await.unwrap();
+            let is_copy = status.backups.copy_unix_millis.is_some();
+            assert!(is_copy || status.releasable_message_count == 0, "an upgrade in place holds a message");
             for message in client.list_outbox().await.unwrap().iter().filter(|message| message.delivery.needs_release) {
                 client.release_message(message.id).await.unwrap();
             }
