@@ -12,3 +12,7 @@ the restore, and the secret has inherited no earlier one.
 **Limit.** Otherwise the secret decrypts the deleted message and the waiting mail alike. The file then still omits it, and
 `client backup` says to keep the earlier file, with which `client recover` reads that mail. An inherited secret decrypts a resend
 of a deleted message that was submitted after the restored backup.
+
+**Open (L549).** Once the secret is erased, a text of a contact that has not read the session request needs a resend or
+`client recover`. One secret serves all contacts, so keeping it would keep the deleted message decryptable.
+`text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail` is expected to fail.

@@ -97,6 +97,20 @@ fn deletion_keeps_the_backup_secret_until_the_waiting_mail_is_read() {
 }
 
 #[test]
+#[should_panic(expected = "L549")]
+fn text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail() {
+    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+    let backup = bob.write_backup();
+    advance_ratchets(&alice, &bob, 1);
+    let bob = restore_from_backup(&backup, 7);
+    bob.receive_cell(&carol, &carol.send_message(&bob, "deleted", 3), None);
+    run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX));
+    bob.has_secret_after_reading(None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "later", 6), None);
+    assert_eq!(bob.list_texts().last().unwrap(), "later", "L549: the text is undecryptable");
+}
+
+#[test]
 pub(super) fn backup_secret_is_erased_after_one_period_or_two_while_cells_wait() {
     for (lowest_pending_row, last_round) in [(None, 1500), (Some(0), 2500)] {
         let bob = restore_from_backup(&Party::create(1).write_backup(), 7);

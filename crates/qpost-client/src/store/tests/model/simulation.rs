@@ -322,6 +322,7 @@ impl<'a> Simulation<'a> {
         (text.is_cancelled, text.cannot_arrive) = (true, !may_arrive && !sent.is_copied);
         let is_true = !(text.cannot_arrive && text.was_shown);
         self.check_invariant(Invariant::TrueCancellation, is_true);
+        self.record_withdrawn_file(index);
     }
 
     fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
