@@ -107,7 +107,7 @@ fn text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail() {
     run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX));
     bob.has_secret_after_reading(None);
     bob.receive_cell(&alice, &alice.send_message(&bob, "later", 6), None);
-    assert_eq!(bob.list_texts().last().unwrap(), "later", "L549: the text is undecryptable");
+    assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
 }
 
 #[test]
