@@ -10,4 +10,7 @@
 
 **Test.** `replaced_invitation_is_not_revoked_once_its_client_has_joined` failed before.
 
+A model that tested this fix found a second path: returning servers offered the submitted order as a permanent statement. A server now keeps no revocation of an invitation that its
+ledger shows as used (`client_that_joined_before_the_revocation_of_its_invitation_joins_again_after_a_restart`).
+
 **What remains.** Without an import, the directory cannot know of the join, and the restart ends that invitation as the organizer has ordered. `reissue` then still works.

@@ -11,3 +11,6 @@
 **Test.** `server_status_names_an_invalid_setting_and_a_reached_traffic_limit` gained the case, and fails with 0.4.0.
 
 **Elsewhere.** The status takes only the bootstrap servers from the configuration, and only to probe them itself.
+
+A model that tested the fix found that a missing record counted as no limit, so the status of a running 0.4.0 advised an early restart. The process now also records that it has
+none, and without a record the status uses the configuration.

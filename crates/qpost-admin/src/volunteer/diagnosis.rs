@@ -64,7 +64,7 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
     let is_running = is_directory_locked(directory);
     let (config, traffic_log) = (ServerConfig::read_config(directory), TrafficLog::read_file(&*environment.disk));
     let configured_limit = config.as_ref().ok().and_then(ServerConfig::get_traffic_limit);
-    let traffic_limit = if is_running { read_running_limit(directory) } else { configured_limit };
+    let traffic_limit = read_running_limit(directory).filter(|_| is_running).unwrap_or(configured_limit);
     let limit_finding = (config.is_ok() && traffic_limit != configured_limit).then(|| Finding {
         is_blocking: false,
         condition: "the running server does not use the monthly traffic limit of server.toml".to_owned(),

@@ -11,7 +11,7 @@ use super::TrafficLimit;
 use crate::error::{AdminError, IoContext};
 
 const STATUS_FILE: &str = "status.json";
-/// The [`TrafficLimit`] with which the latest process has started, if it has one. A paused server writes no status.
+/// The [`TrafficLimit`] with which the latest process has started, or `null`. A paused server writes no status.
 const LIMIT_FILE: &str = "traffic-limit.json";
 const FORMAT_VERSION: u8 = 1;
 
@@ -43,17 +43,17 @@ impl StatusFile {
             }
         }
         // A server also starts on a full disk.
-        if let Some(Err(error)) = limit.map(|limit| replace_json_file(&directory.join(LIMIT_FILE), &limit)) {
+        if let Err(error) = replace_json_file(&directory.join(LIMIT_FILE), &limit) {
             tracing::warn!(%error, "cannot write {LIMIT_FILE}");
         }
         Ok(())
     }
 }
 
-/// Returns the limit of the running process.
-pub(super) fn read_running_limit(directory: &Path) -> Option<TrafficLimit> {
-    let limit: TrafficLimit = serde_json::from_slice(&fs::read(directory.join(LIMIT_FILE)).ok()?).ok()?;
-    (1..=31).contains(&limit.reset_day).then_some(limit)
+/// Returns the limit of the running process, which may have none. The outer `None` means that it has not recorded that.
+pub(super) fn read_running_limit(directory: &Path) -> Option<Option<TrafficLimit>> {
+    let limit: Option<TrafficLimit> = serde_json::from_slice(&fs::read(directory.join(LIMIT_FILE)).ok()?).ok()?;
+    limit.is_none_or(|limit| (1..=31).contains(&limit.reset_day)).then_some(limit)
 }
 
 /// Replaces the file atomically. It is not fsynced, to leave the disk to the server.

@@ -123,6 +123,16 @@ impl LedgerState {
         }
     }
 
+    /// Returns whether `order` revokes an invitation with which somebody has joined. It must not outlast this ledger, since
+    /// that party may have to join again after a restart.
+    pub fn is_used_invitation_revoked_by(&self, order: &Order) -> bool {
+        let Order::RevokeInvitation(key) = order else { return false };
+        let mut server_grants =
+            self.members.values().map(|member| &member.admission.grant).chain(self.departures.grants.values());
+        server_grants.any(|grant| grant.value.invitation_key == *key)
+            || self.directory.iter_admissions().any(|client| client.grant.value.invitation_key == *key)
+    }
+
     /// Keeps `order`, which is about to be applied, unless it sets parameters or is certain to enter `client_orders`.
     pub(super) fn record_repeatable_order(&mut self, order: &Signed<Order>) {
         let is_repeatable = match order.value {

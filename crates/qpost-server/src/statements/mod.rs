@@ -67,7 +67,9 @@ impl Statements {
     /// Keeps an authentic `order` if it is an [access order](Order::is_access_order), even while the ledger refuses it.
     /// Other statements enter the set only through the ledger, whose rules bound what a delegated key can add.
     pub fn insert_access_order(&self, order: &Signed<Order>) {
-        if order.value.is_access_order() && self.set.lock().insert_statement(Statement::Order(Box::new(order.clone())))
+        if order.value.is_access_order()
+            && !self.context.get_view().state.is_used_invitation_revoked_by(&order.value)
+            && self.set.lock().insert_statement(Statement::Order(Box::new(order.clone())))
         {
             self.changed.notify_one();
         }

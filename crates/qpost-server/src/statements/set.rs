@@ -119,7 +119,8 @@ impl StatementSet {
             [&state.revocations.client_orders, &state.revocations.repeatable_orders].into_iter().enumerate()
         {
             if replace_allocation(&mut self.copied_orders[index], orders) {
-                orders.iter().for_each(|order| has_new |= self.insert_applied_order(order));
+                let orders = orders.iter().filter(|order| !state.is_used_invitation_revoked_by(&order.value));
+                orders.for_each(|order| has_new |= self.insert_applied_order(order));
             }
         }
         if replace_allocation(&mut self.copied_delegations, &state.slots.delegations) {

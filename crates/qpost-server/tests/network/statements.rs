@@ -316,3 +316,25 @@ fn unused_invitation_outlasts_a_restart_although_the_offline_clock_is_ahead() {
     cluster.run_rounds(10);
     assert!(is_submitting(&cluster, 2), "H487: the invited client refuses the restarted network");
 }
+
+#[test]
+fn client_that_joined_before_the_revocation_of_its_invitation_joins_again_after_a_restart() {
+    let mut cluster =
+        Cluster::start_network(10, 16, ParameterChanges { client_capacity: Some(4), ..Default::default() });
+    cluster.crash_servers(0..5);
+    let invitation = cluster.network.organizer.invite_clients(&["client2".into()], 1000 * ROUND).unwrap().remove(0);
+    cluster.network.organizer.reissue_client(ClientId(2), 2000 * ROUND).unwrap();
+    let host = cluster.simulation.add_host("client2");
+    qpost_client::init_client(&cluster.simulation.get_environment(host), &invitation).unwrap();
+    cluster.install_client(host);
+    cluster.run_rounds(6);
+    cluster.stop_client(2);
+    revoke_targets(&mut cluster, RevocationTargets::default());
+    import_members(&mut cluster);
+    discard_latest_blocks(&mut cluster);
+    cluster.restart_server(15);
+    cluster.run_rounds(10);
+    cluster.start_client(2);
+    cluster.run_rounds(10);
+    assert!(is_submitting(&cluster, 2), "the client is refused");
+}

@@ -210,8 +210,10 @@ fn server_status_names_an_invalid_setting_and_a_reached_traffic_limit() {
         fs::write(root.join("server/server.toml"), format!("monthly_traffic_limit_gb = {value}")).unwrap();
         assert!(run_qpost(root, "server status --dir server").contains(expected));
     }
-    // A process that has started without the limit holds this lock.
+    // A running process holds this lock. One of an earlier release has not recorded its limit.
     let _lock = qpost_admin::lock_directory(&root.join("server")).unwrap();
+    assert!(!run_qpost(root, "server status --dir server").contains("does not use"));
+    fs::write(root.join("server/traffic-limit.json"), "null").unwrap();
     let status = run_qpost(root, "server status --dir server");
     assert!(status.contains("does not use the monthly traffic limit") && !status.contains("has reached"), "{status}");
 }
