@@ -247,18 +247,32 @@ impl<'a> Groups<'a> {
         group.get_owner().is_some_and(|owner| self.restore_rounds.contains_key(&owner))
     }
 
-    /// Returns whether no key need fit `text`: a change that its writer may not have known has excluded that writer, has both added and
-    /// removed a member, or is a restored owner's.
+    /// Returns the index of a list that the writer of `text` knew at its queueing: that of its first addition, or of an owner's text
+    /// that it had read. An absent writer can lack even a delivered change.
+    fn find_known_list(&self, text: &Text) -> usize {
+        let group = &self.groups[&text.group];
+        if group.get_owner() == Some(text.from) {
+            return text.first_list;
+        }
+        let is_known = |other: &&Text| {
+            (other.group, Some(other.from)) == (text.group, group.get_owner())
+                && other.reads.get(&text.from).is_some_and(|&round| round < text.queued)
+                && !self.restore_rounds.contains_key(&text.from)
+        };
+        let first_list = group.lists.iter().position(|list| list.contains(&text.from)).unwrap_or(0);
+        self.texts.iter().filter(is_known).map(|other| other.first_list).fold(first_list, usize::max)
+    }
+
+    /// Returns whether no key need fit `text`: a change that its writer may not have known has excluded that writer, has added a member
+    /// besides a removal or a further addition, or is a restored owner's.
     fn may_hold_text(&self, text: &Text) -> bool {
         let group = &self.groups[&text.group];
-        // An absent writer can lack even a delivered change.
-        let first_list = if group.lists.last().is_some_and(|list| list[0] == text.from) { text.first_list } else { 0 };
-        let lists = &group.lists[first_list..];
-        let has_change = |[from, to]: [usize; 2]| {
-            lists.windows(2).any(|pair| pair[from].iter().any(|client| !pair[to].contains(client)))
+        let lists = &group.lists[self.find_known_list(text)..];
+        let count_changes = |[from, to]: [usize; 2]| {
+            lists.windows(2).filter(|pair| pair[from].iter().any(|client| !pair[to].contains(client))).count()
         };
         lists.iter().any(|list| !list.contains(&text.from))
-            || (has_change([0, 1]) && has_change([1, 0]))
+            || count_changes([1, 0]) > usize::from(count_changes([0, 1]) == 0)
             || self.has_restored_owner(group)
     }
 

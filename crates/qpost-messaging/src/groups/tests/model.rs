@@ -653,12 +653,16 @@ impl Model {
         let has_no_old_key = count_changes([0, 1]) > 0
             || count_changes([1, 0]) > 1
             || epochs.first().is_some_and(|first| first.1 <= round);
-        let is_closed_by_copy = self.restore_rounds.contains_key(&OWNER) && self.removed_ids.contains(&OWNER);
+        // A closing sends no text of a restored owner, or of one without members.
+        let has_no_reader =
+            epochs.iter().rfind(|(members, _)| !members.is_empty()).is_some_and(|last| last.0.len() == 1);
+        let is_closed_at_once =
+            self.removed_ids.contains(&OWNER) && (has_no_reader || self.restore_rounds.contains_key(&OWNER));
         !epochs.iter().all(|(members, _)| has_writer(members))
             || (count_changes([1, 0]) > 0 && has_no_old_key)
             || self.departed_ids.contains(&writer)
             || self.has_confirmed
-            || is_closed_by_copy
+            || is_closed_at_once
     }
 
     fn check_client(&mut self, id: ClientId) {
