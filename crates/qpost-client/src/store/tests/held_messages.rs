@@ -78,6 +78,7 @@ fn create_pair_with_held_file((alice, bob): (Party, Party)) -> (Party, Party, u6
     let id = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 40_000));
     transfer_cells(&alice, &bob, 10..13);
     let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+    alice.queue_message(&bob, "restored");
     exchange_cells(&alice, &bob, 20..60);
     (alice, bob, id)
 }
@@ -85,7 +86,8 @@ fn create_pair_with_held_file((alice, bob): (Party, Party)) -> (Party, Party, u6
 #[test]
 fn caption_of_a_held_file_does_not_disappear() {
     let (alice, bob, _) = create_pair_with_held_file(super::erasure::create_timed_pair());
-    assert_eq!(bob.expire_messages(61).0, 1);
+    run_call(bob.client.take_unread_messages(String::new()));
+    assert_eq!(bob.expire_messages(61).0, 1, "L541");
     alice.release_messages();
     exchange_cells(&alice, &bob, 60..130);
     assert!(bob.get_last_file().is_complete);
