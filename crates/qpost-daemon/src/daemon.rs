@@ -28,7 +28,7 @@ use crate::error::{DaemonError, Result};
 use crate::http::serve_connections;
 use crate::lock::DeviceLock;
 use crate::start_requests::wait_for_stop_request;
-use crate::wipe::erase_directory;
+use crate::wipe::{check_daemon_directory, erase_directory};
 use crate::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
     open_environment, open_identity_environment, open_private_file,
@@ -199,7 +199,9 @@ pub async fn run_daemon(
     }
     // Closing the store writes to it. An error of the rounds can come from the erased keys.
     drop(client);
-    erase_directory(directory).check_completion()
+    let (directory_result, report) = (check_daemon_directory(directory), erase_directory(directory));
+    directory_result?;
+    report.check_completion()
 }
 
 async fn acquire_daemon_lock(directory: &Path) -> Result<File> {

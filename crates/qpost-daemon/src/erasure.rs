@@ -18,7 +18,7 @@ use crate::command::{Command, Output, SendResponse, execute_command};
 use crate::error::Result;
 use crate::files::format_route;
 use crate::lock::DeviceLock;
-use crate::wipe::overwrite_keys;
+use crate::wipe::{check_daemon_directory, overwrite_keys};
 
 /// What a request has asked the daemon to do. A wipe replaces a stop.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,7 +111,7 @@ async fn wipe_daemon(
     Extension(lock): Extension<Arc<DeviceLock>>,
 ) -> Result<Json<()>> {
     request_exit(&control, &lock, ExitRequest::Wipe);
-    Ok(Json(overwrite_keys(&control.directory)?))
+    Ok(Json(overwrite_keys(&control.directory).and(check_daemon_directory(&control.directory))?))
 }
 
 impl LocalClient {

@@ -75,18 +75,24 @@ fn overwrite_page(mut file: &File, offset: u64, length: usize) -> io::Result<()>
     })
 }
 
+/// Opens `path` for writing, or returns `None` if it is no regular file.
+fn open_regular_file(path: &Path) -> io::Result<Option<File>> {
+    if !path.metadata()?.is_file() {
+        return Ok(None);
+    }
+    let open_file = || OpenOptions::new().read(true).write(true).open(path);
+    open_file().or_else(|error| grant_owner_access(path).or(Err(error)).and_then(|()| open_file())).map(Some)
+}
+
+fn overwrite_open_file(file: &File) -> io::Result<()> {
+    let length = file.metadata()?.len();
+    let write_page = |offset| overwrite_page(file, offset, (length - offset).min(DISK_PAGE_BYTES as u64) as usize);
+    (0..length).step_by(DISK_PAGE_BYTES).map(write_page).fold(Ok(()), io::Result::and).and(file.sync_all())
+}
+
 /// Durably overwrites the regular file at `path` with zeros, and thus also its hard links and the target of a symbolic link.
 fn overwrite_file(path: &Path) -> io::Result<()> {
-    let write_zeros = || {
-        if !path.metadata()?.is_file() {
-            return Ok(());
-        }
-        let open_file = || OpenOptions::new().read(true).write(true).open(path);
-        let file = open_file().or_else(|error| grant_owner_access(path).or(Err(error)).and_then(|()| open_file()))?;
-        let length = file.metadata()?.len();
-        let write_page = |offset| overwrite_page(&file, offset, (length - offset).min(DISK_PAGE_BYTES as u64) as usize);
-        (0..length).step_by(DISK_PAGE_BYTES).map(write_page).fold(Ok(()), io::Result::and).and(file.sync_all())
-    };
+    let write_zeros = || open_regular_file(path)?.as_ref().map_or(Ok(()), overwrite_open_file);
     // A link whose target is missing can lead to a drive that has the keys.
     if path.is_symlink() { write_zeros() } else { ignore_absence(write_zeros()) }
 }
@@ -99,14 +105,17 @@ fn describe_unlinked_file(name: &str, error: &io::Error) -> String {
     format!("{name} was removed, but not overwritten ({error})")
 }
 
+/// The clients of a local network share their list of clients through hard links.
+fn is_shared_file(directory: &Path, name: &str) -> bool {
+    name.starts_with("directory")
+        && DOWNLOADED_FILES.contains(&name)
+        && platform::count_links(&directory.join(name)).is_ok_and(|link_count| link_count > 1)
+}
+
 /// Overwrites and removes the file `name`. The error describes what remains.
 fn erase_file(directory: &Path, name: &str) -> Result<(), String> {
     let path = directory.join(name);
-    // The clients of a local network share their list of clients through hard links.
-    let is_shared = name.starts_with("directory")
-        && DOWNLOADED_FILES.contains(&name)
-        && platform::count_links(&path).is_ok_and(|link_count| link_count > 1);
-    let result = if is_shared { Ok(()) } else { overwrite_file(&path) };
+    let result = if is_shared_file(directory, name) { Ok(()) } else { overwrite_file(&path) };
     let remove_files = || {
         // A link stays for as long as its target does, so that a later wipe finds that.
         if path.is_symlink() && path.metadata()?.is_file() {
@@ -129,6 +138,38 @@ fn erase_file(directory: &Path, name: &str) -> Result<(), String> {
 /// Overwrites each of [`KEY_FILES`], and returns those for which that fails.
 fn list_failed_overwrites(directory: &Path) -> Vec<(&'static str, io::Error)> {
     KEY_FILES.iter().filter_map(|&name| Some((name, overwrite_file(&directory.join(name)).err()?))).collect()
+}
+
+/// Fails if the path `directory` no longer leads to the files of the calling daemon, whose absence then proves no erasure.
+pub(crate) fn check_daemon_directory(directory: &Path) -> io::Result<()> {
+    if directory.join(IDENTITY_FILE).symlink_metadata().is_ok() || is_file_locked(&directory.join(DAEMON_LOCK_FILE)) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "the keys are not erased, because the client's directory is no longer at {}; run `qpost client wipe` on its current path",
+        directory.display()
+    )))
+}
+
+/// Returns whether `is_locked` has become false before `deadline`.
+fn wait_for_unlock(deadline: Instant, is_locked: impl Fn() -> bool) -> bool {
+    while is_locked() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        std::thread::sleep(RETRY_DELAY);
+    }
+    true
+}
+
+/// Waits for a process that has read the identity file and is about to replace it. A later one finds it overwritten.
+fn wait_for_identity_writer(directory: &Path) -> Result<(), String> {
+    let path = directory.join(IDENTITY_FILE);
+    let lock_path = path.canonicalize().unwrap_or(path).with_file_name(IDENTITY_LOCK_FILE);
+    match wait_for_unlock(Instant::now() + EXIT_TIMEOUT, || is_file_locked(&lock_path)) {
+        true => Ok(()),
+        false => Err(format!("a process that holds {IDENTITY_LOCK_FILE} can write {IDENTITY_FILE} again; kill it")),
+    }
 }
 
 /// Makes the client's files unreadable within milliseconds, also while a daemon runs.
@@ -159,11 +200,12 @@ pub(crate) fn erase_directory(directory: &Path) -> WipeReport {
     read_only_permissions.iter().for_each(|_| _ = grant_owner_access(directory));
     // Without it, the other markers serve: some are among the last files.
     let _ = open_private_file(&marker_path);
+    let writer_result = wait_for_identity_writer(directory);
     let result = erase_temporary_files(directory).map_err(|error| format!("a temporary copy may remain ({error})"));
     let results = names.iter().filter(|&&name| name != WIPE_MARKER_FILE).map(|name| erase_file(directory, name));
-    let mut failures = Vec::from_iter(results.chain([result.clone()]).filter_map(Result::err));
+    let mut failures = Vec::from_iter(results.chain([result.clone(), writer_result.clone()]).filter_map(Result::err));
     let has_file = |name: &&str| *name != WIPE_MARKER_FILE && directory.join(name).symlink_metadata().is_ok();
-    if result.is_ok() && !names.iter().any(has_file) {
+    if result.is_ok() && writer_result.is_ok() && !names.iter().any(has_file) {
         failures.extend(erase_file(directory, WIPE_MARKER_FILE).err());
     }
     let result = ignore_absence(platform::open_directory(directory).and_then(|file| file.sync_all()));
@@ -196,15 +238,20 @@ pub fn wipe_client(directory: &Path) -> Result<WipeReport> {
     // This does not depend on a daemon that answers.
     let mut failed_overwrites = list_failed_overwrites(directory);
     let _ = open_private_file(&directory.join(WIPE_MARKER_FILE));
+    // The daemon also removes a file that it cannot overwrite, and only an open handle reaches that afterwards.
+    let names =
+        list_client_files().into_iter().filter(|name| !KEY_FILES.contains(name) && !is_shared_file(directory, name));
+    let open_files =
+        Vec::from_iter(names.filter_map(|name| Some((name, open_regular_file(&directory.join(name)).ok()??))));
     let deadline = Instant::now() + EXIT_TIMEOUT;
     let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).control_daemon::<()>("wipe", StartRequest::Stop);
     let is_open = || [DAEMON_LOCK_FILE, STORE_LOCK_FILE].iter().any(|name| is_file_locked(&directory.join(name)));
-    while is_open() && Instant::now() < deadline {
-        std::thread::sleep(RETRY_DELAY);
-    }
-    let is_still_open = is_open();
+    let is_still_open = !wait_for_unlock(deadline, is_open);
     // The daemon has removed these.
-    failed_overwrites.retain(|(name, _)| directory.join(name).symlink_metadata().is_err());
+    let is_removed = |name: &str| directory.join(name).symlink_metadata().is_err();
+    failed_overwrites.retain(|(name, _)| is_removed(name));
+    let removed_files = open_files.into_iter().filter(|(name, _)| is_removed(name));
+    failed_overwrites.extend(removed_files.filter_map(|(name, file)| Some((name, overwrite_open_file(&file).err()?))));
     let mut report = if directory.exists() { erase_directory(directory) } else { WipeReport::default() };
     report.failures.extend(failed_overwrites.iter().map(|(name, error)| describe_unlinked_file(name, error)));
     Ok(WipeReport { is_still_open, ..report })

@@ -251,9 +251,18 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
 }
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
-    ensure!(!open_client(directory).get_lock_status().is_ok_and(|status| status.is_locked), DaemonError::Locked);
+    let get_lock_state = || open_client(directory).get_lock_status().ok().map(|status| status.is_locked);
+    let initial_lock_state = get_lock_state();
+    ensure!(initial_lock_state != Some(true), DaemonError::Locked);
     let identity = unlock_identity(directory, read_passphrase)?;
     let passphrase = choose_replacement(remove)?;
+    // Input that arrives after a lock can be from another person. The environment is fixed when the command starts.
+    if !remove && std::env::var_os(super::passphrase::NEW_PASSPHRASE_VARIABLE).is_none() {
+        ensure!(
+            get_lock_state().map_or(initial_lock_state.is_none(), |is_locked| !is_locked),
+            "the passphrase is unchanged, because the client was locked or stopped during this command"
+        );
+    }
     if change_directory_passphrase(directory, &identity, passphrase.as_ref())? {
         print_remark("identity.key had other hard links, which keep the old passphrase, or none.");
     }

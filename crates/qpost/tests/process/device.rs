@@ -1,8 +1,9 @@
 //! The wipe and the lock under faults of the device, and the files of other programs.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -256,4 +257,102 @@ fn copied_local_network_starts() {
     run_successfully(Command::new("sh").args(["-c", "mv net original && cp -a original net"]).current_dir(root));
     run_qpost(root, "localnet up --dir net");
     run_qpost(root, "send --dir net/clients/client0 client0 text --wait delivered --timeout 60");
+}
+
+#[test]
+fn api_wipe_fails_after_the_directory_is_renamed() {
+    let directory = create_stopped_client();
+    let root = directory.path();
+    let mut daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    let endpoint: serde_json::Value = serde_json::from_slice(&fs::read(root.join("client/api.json")).unwrap()).unwrap();
+    let [address, token] = ["address", "token"].map(|field| endpoint[field].as_str().unwrap());
+    fs::rename(root.join("client"), root.join("renamed")).unwrap();
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    let headers = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: 0\r\nConnection: close");
+    stream.write_all(format!("POST /v1/wipe HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(!response.starts_with("HTTP/1.1 200") && response.contains("the keys are not erased"), "S550: {response}");
+    assert!(!daemon.0.wait().unwrap().success(), "S550: the daemon reports success");
+}
+
+/// Runs `lock_arguments` while `client passphrase` waits for the new passphrase, and returns whether the identity changes.
+fn change_passphrase_after_lock(root: &Path, lock_arguments: &str) -> bool {
+    let read_identity = || fs::read(root.join("client/identity.key")).expect("the identity is readable");
+    let old_identity = read_identity();
+    run_successfully(Command::new("mkfifo").arg(root.join("prompt")));
+    let mut command = create_command(root, "client passphrase --dir client");
+    command.envs([("QPOST_PASSPHRASE", PASSPHRASE), ("QPOST_NEW_PASSPHRASE_FILE", "prompt")]);
+    let mut change = KillOnDrop(command.spawn().expect("the command starts"));
+    let mut prompt = File::options().write(true).open(root.join("prompt")).expect("the pipe opens");
+    run_qpost(root, lock_arguments);
+    prompt.write_all(b"new").expect("the command reads the pipe");
+    drop(prompt);
+    let is_changed = change.0.wait().expect("the command exits").success();
+    assert_eq!(is_changed, read_identity() != old_identity);
+    is_changed
+}
+
+#[test]
+fn new_passphrase_that_is_entered_after_a_lock_is_refused() {
+    for arguments in ["client lock --dir client", "client lock --stop --dir client"] {
+        let directory = copy_stored_directories("0.2.0");
+        let _daemon = start_daemon(directory.path(), "client run --dir client --no-proxy");
+        wait_for_api(directory.path());
+        assert!(!change_passphrase_after_lock(directory.path(), arguments), "S552: {arguments}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "S552")]
+fn new_passphrase_that_is_entered_after_a_lock_of_a_stopped_client_is_refused() {
+    let directory = copy_stored_directories("0.2.0");
+    assert!(!change_passphrase_after_lock(directory.path(), "client lock --dir client"), "S552");
+}
+
+/// The limit on the size of files makes the overwrite of the last page fail.
+#[test]
+fn wipe_of_a_running_client_reports_a_failed_overwrite() {
+    let directory = create_stopped_client();
+    let root = directory.path();
+    let create_limited_command = |arguments: &str| {
+        let mut command = Command::new("sh");
+        let script = format!("trap '' XFSZ; ulimit -f 32768; exec \"$0\" {arguments}");
+        command.args(["-c", &script, PROGRAM]).current_dir(root);
+        command
+    };
+    let _daemon = KillOnDrop(create_limited_command("client run --dir client --no-proxy").spawn().unwrap());
+    wait_for_api(root);
+    File::create(root.join("client/login.html")).unwrap().write_all_at(b"secret", 33 << 20).unwrap();
+    let output = create_limited_command(WIPE_COMMAND).output().unwrap();
+    let is_reported = String::from_utf8_lossy(&output.stderr).contains("login.html was removed, but not overwritten");
+    assert!(!output.status.success() && is_reported, "W553: {output:?}");
+}
+
+#[test]
+#[should_panic(expected = "S555")]
+fn wipe_removes_a_read_only_temporary_copy_of_the_identity() {
+    let directory = create_stopped_client();
+    let (root, copy_path) = (directory.path(), directory.path().join("client/.identity.key~aB3dE9"));
+    fs::copy(root.join("client/identity.key"), &copy_path).unwrap();
+    drop_ownership(root);
+    set_mode(&copy_path, 0o400);
+    create_command(root, WIPE_COMMAND).output().unwrap();
+    assert!(!root.join("client/identity.key").exists());
+    assert!(!copy_path.exists(), "S555");
+}
+
+#[test]
+fn wipe_fails_while_another_process_can_replace_the_identity() {
+    let directory = create_stopped_client();
+    let (root, client) = (directory.path(), directory.path().join("client"));
+    let identity = fs::read(client.join("identity.key")).unwrap();
+    let identity_lock = File::create(client.join("identity.lock")).unwrap();
+    identity_lock.lock().unwrap();
+    assert_failure(root, WIPE_COMMAND, "can write identity.key again");
+    assert_eq!(list_names(&client), ["incomplete-wipe"]);
+    fs::write(client.join("identity.key"), identity).unwrap();
+    drop(identity_lock);
+    run_qpost(root, WIPE_COMMAND);
+    assert!(!client.exists());
 }
