@@ -39,7 +39,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @typedef {{position: number, unix_millis: number, text: string, file?: FileStatus, timer?: Timer} & (Incoming | Outgoing)} Message
  * @typedef {{allow_longer_lifetime?: boolean}} SendOptions
  * @typedef {{to: string, may_arrive: boolean, is_caption_saved?: boolean, error?: string}} Cancellation
- * @typedef {{to: string, outcome: "cancelled" | "may_arrive" | "file_stopped" | "sent"}} DeletedMessage
+ * @typedef {{id: number, to: string, state: MessageState, outcome: "cancelled" | "may_arrive" | "file_stopped" | "sent"}} DeletedMessage
  * @typedef {{keeps_backup_secret: boolean, messages: DeletedMessage[]}} Deletion
  * @typedef {{start: number, end: number}} Range
  * @typedef {{position: number, match_range: Range | null}} Match

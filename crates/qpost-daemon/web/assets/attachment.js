@@ -120,9 +120,11 @@ function renderDraft() {
 async function sendSelection() {
   if (!selection?.preview || sendButton.disabled) return false;
   const [id, preview, draft] = [selection.id, selection.preview, selection.draft];
+  const isShown = () => dialog.open && selection?.preview === preview;
   sendButton.disabled = true;
   try {
     await saveDrafts();
+    if (!isShown()) return false;
     const { text, also_to: furtherIds } = getCurrentDraft(id);
     if (draft.text !== text || draft.also_to.join() !== furtherIds.join()) {
       await loadNames(furtherIds);
@@ -133,14 +135,18 @@ async function sendSelection() {
     const options = await confirmLifetimes([id, ...draft.also_to]);
     if (!options) return false;
     // The file is sent exactly as it was shown.
-    await consumeDraft(id, () =>
-      queueFile(id, draft, { name: preview.name, content: preview.content, original: true }, options),
-    );
-    dialog.close();
+    await consumeDraft(id, async () => {
+      if (!isShown()) throw new DOMException("the dialog was closed before the request", "AbortError");
+      await queueFile(id, draft, { name: preview.name, content: preview.content, original: true }, options);
+    });
+    if (isShown()) dialog.close();
+    else setText("action-error", "Cancel came too late: the file was queued. Select Cancel sending on it to stop it.");
     return true;
   } catch (error) {
+    if (error instanceof DOMException) return false;
     const connectionFailure = "The client did not answer. Check the conversation before you send this again.";
-    setText("attachment-error", error instanceof ApiError ? `Not sent: ${error.message}.` : connectionFailure);
+    const text = error instanceof ApiError ? `Not sent: ${error.message}.` : connectionFailure;
+    setText(isShown() ? "attachment-error" : "send-error", text);
     return false;
   } finally {
     sendButton.disabled = !selection?.preview;

@@ -51,6 +51,7 @@ export async function cancelMessage(messageId) {
 
 /**
  * Names the unsent copies for other recipients in the deletion dialog. Only the deletion's result says what became of them.
+ * Returns the identifiers of the unsent messages and copies.
  * @param {number} id
  * @param {number} endPosition
  */
@@ -61,6 +62,7 @@ export async function renderDeletedCopies(id, endPosition) {
   const keptCopies = copies.filter((copy) => !isCancelled(copy));
   renderRecipients("deletion-copies", copies.filter(isCancelled));
   renderRecipients("deletion-late", keptCopies);
+  return [...messages.filter(api.isUnsent), ...copies].map((copy) => copy.id);
 }
 
 /**

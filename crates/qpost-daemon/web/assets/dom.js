@@ -150,8 +150,12 @@ export function updateChildren(parent, children) {
   if (focusedId) document.getElementById(focusedId)?.focus({ preventScroll: true });
 }
 
+/** @type {Map<string, (value: string) => void>} */
+const resolversByDialogId = new Map();
+
 /**
- * Shows a modal dialog, and returns the value of the button that closed it, or "".
+ * Shows a modal dialog, and returns the value of the button that closed it, or "". A later call for the same dialog has
+ * replaced its content, so the earlier one then returns "".
  * @param {string} id
  * @returns {Promise<string>}
  */
@@ -161,7 +165,11 @@ export function showDialog(id) {
   dialog.showModal();
   // The focus on a button at its end has scrolled a long dialog.
   dialog.scrollTop = 0;
-  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
+  resolversByDialogId.get(id)?.("");
+  return new Promise((resolve) => {
+    resolversByDialogId.set(id, resolve);
+    dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true });
+  });
 }
 
 export function closeDialogs() {

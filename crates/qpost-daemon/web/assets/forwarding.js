@@ -19,10 +19,18 @@ import { sendRequest } from "./session.js";
 const SEARCH_LIMIT = 5;
 const EXCERPT_LENGTH = 200;
 
+const dialog = getTypedElement("forwarding", HTMLDialogElement);
 const search = getTypedElement("forward-search", HTMLInputElement);
 const matches = getElement("forward-matches");
 const confirmButton = getTypedElement("confirm-forwarding", HTMLButtonElement);
 const enableMatches = bindSearchResults(search, matches);
+
+let forwardedIndex = 0;
+
+/** @param {(index: number) => unknown} findMessage The dialog closes once its message has disappeared or is deleted. */
+export function closeStaleForwarding(findMessage) {
+  if (dialog.open && !findMessage(forwardedIndex)) dialog.close("");
+}
 
 /** @param {HTMLButtonElement | null} match The entry of the recipient. Without one, nothing can be forwarded. */
 function selectRecipient(match) {
@@ -67,7 +75,10 @@ export async function forwardMessage({ index, text, file, timer }) {
   await renderMatches();
   setText("forward-excerpt", text.slice(0, EXCERPT_LENGTH));
   getElement("forward-file").hidden = !file;
+  forwardedIndex = index;
   const choice = await showDialog("forwarding");
+  // A later call shows the dialog.
+  if (dialog.open) return undefined;
   matches.replaceChildren();
   setText("forward-excerpt", "");
   const options = choice && (await confirmLifetimes([Number(choice)], timer?.lifetime_seconds));

@@ -239,6 +239,8 @@ export async function editMembers(id) {
   renderMembers();
   await renderMatches();
   const result = await showDialog("members");
+  // A later call shows the dialog.
+  if (dialog.open) return undefined;
   const group = editedGroup;
   editedGroup = undefined;
   chosenRoles.clear();

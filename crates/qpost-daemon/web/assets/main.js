@@ -35,7 +35,7 @@ import { consumeDraft, listUnsavedDrafts, saveDrafts } from "./drafts.js";
 import { chooseLifetime, listenToDeletions, renderLifetime } from "./erasure.js";
 import { listenToFiles } from "./files.js";
 import { listenToFlooders, renderFlooders } from "./floods.js";
-import { forwardMessage } from "./forwarding.js";
+import { closeStaleForwarding, forwardMessage } from "./forwarding.js";
 import { applyGroupAction, editMembers, listenToMembers, listGroups } from "./groups.js";
 import { focusEntry, listenToList, renderList } from "./list.js";
 import { renderMailboxes } from "./mailboxes.js";
@@ -212,6 +212,7 @@ async function refreshThread(openThread) {
   const conversation = findConversation(id);
   openThread.conversation = conversation;
   openThread.renderView();
+  closeStaleForwarding((index) => openThread.findIncomingMessage(index));
   openThread.recordSeenMessages();
   const position = openThread.findFirstUnseenPosition();
   const isMarked = conversation !== undefined && position > conversation.first_unread_position;
@@ -312,7 +313,7 @@ async function deleteThread(contact) {
     message_count: count = 0,
     unread_count: unreadCount = 0,
   } = findConversation(contact.id) ?? {};
-  await renderDeletedCopies(contact.id, endPosition);
+  const unsentIds = await renderDeletedCopies(contact.id, endPosition);
   if (thread?.contact.id !== contact.id || document.querySelector("dialog[open]")) return;
   setText("deletion-name", contact.name);
   setText("deletion-count", formatCount(count, "message") + (unreadCount > 0 ? ` (${unreadCount} unread)` : ""));
@@ -321,7 +322,11 @@ async function deleteThread(contact) {
   getElement("deletion-devices").hidden = Boolean(contact.group);
   if (!(await showDialog("deletion"))) return;
   const deletion = await consumeDraft(contact.id, () => api.deleteConversation(contact.id, endPosition));
-  setText("report-text", describeDeletion(deletion));
+  // The dialog has said that the recipient keeps what was delivered before.
+  const messages = deletion.messages.filter(
+    ({ id, state, outcome }) => outcome !== "sent" || state === "saved" || unsentIds.includes(id),
+  );
+  setText("report-text", describeDeletion({ ...deletion, messages }));
   if (isInvitation) await applyGroupAction(contact.id, "leave");
   await closeThread(contact);
 }

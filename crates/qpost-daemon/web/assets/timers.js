@@ -5,14 +5,14 @@ import { getElement } from "./dom.js";
 
 /** @typedef {[start: number, end: number]} Interval A vertical part of an element, in fractions of its height. */
 
-/** A part of an element counts as shown if it is visible in two consecutive samples, so scrolling past it does not. */
+/** A part of an element counts as shown if two consecutive samples find it visible at one position, so scrolling past it does not. */
 const SAMPLE_MILLIS = 400;
 /** The pixels of a text that need not be shown at each gap. They are fewer than its padding. */
 const GAP_TOLERANCE = 8;
 
 /**
- * The parts that the previous sample found visible.
- * @type {Map<Element, Interval>}
+ * The parts that the previous sample found visible, and the `top` of their elements.
+ * @type {Map<Element, [...Interval, top: number]>}
  */
 let visibleIntervals = new Map();
 /** @type {WeakMap<Element, Interval[]>} */
@@ -76,8 +76,9 @@ export function sampleVisibleContent() {
     const [viewTop, viewBottom] = [Math.max(top, view.top), Math.min(bottom, view.bottom)];
     if (viewTop >= viewBottom) continue;
     const [start, end] = [(viewTop - top) / height, (viewBottom - top) / height];
-    visibleIntervals.set(element, [start, end]);
-    const [previousStart, previousEnd] = previousIntervals.get(element) ?? [0, 0];
+    visibleIntervals.set(element, [start, end, top]);
+    const [previousStart, previousEnd, previousTop] = previousIntervals.get(element) ?? [0, 0, top];
+    if (top !== previousTop) continue;
     /** @type {Interval} */
     const interval = [Math.max(start, previousStart), Math.min(end, previousEnd)];
     if (interval[0] >= interval[1]) continue;

@@ -30,12 +30,17 @@ const getFocusedId = () => page.evaluate(() => document.activeElement?.id);
 const openSecondTab = async () => openTab(page.context(), await network.runQpost("web --dir ana"));
 
 /** An exiting client serves the reloaded page for only 1.5 s, which a busy machine can miss. */
-function serveAssetsFromDisk() {
+async function serveAssetsFromDisk() {
+  const policy =
+    (await fetch(page.url())).headers.get("Content-Security-Policy") ?? assert.fail("the page has no policy");
   return page.context().route(
     (url) => !url.pathname.startsWith("/v1/"),
     (route) => {
       const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
-      return route.fulfill({ path: fileURLToPath(new URL(`../assets/${name}`, import.meta.url)) });
+      return route.fulfill({
+        headers: { "Content-Security-Policy": policy },
+        path: fileURLToPath(new URL(`../assets/${name}`, import.meta.url)),
+      });
     },
   );
 }
@@ -153,6 +158,7 @@ test("a stopping client is not shown as one that still sends", async () => {
   await exit;
   await page.getByText("this page reconnects").waitFor();
   assert.equal(hasShownLockScreen, false);
+  await page.context().unrouteAll({ behavior: "wait" });
   daemon = network.startProcess("client run --dir ana");
   await openConversation();
 });
@@ -189,11 +195,11 @@ test("only a message that was wholly on the screen starts its timer, also after 
   await retryUntilSuccess(async () => assert.deepEqual(await listStates(), [false, false, false]));
   await page.getByRole("button", { name: /^client0 4 unread/ }).click();
   await page.locator(".received .text", { hasText: "last" }).waitFor();
-  await page.locator("#history").evaluate((history) => {
-    for (let top = 0; top < history.scrollHeight; top += 200) {
+  await page.locator("#history").evaluate(async (history) => {
+    // The timers run in order, so the view moves between any two samples, also on a busy machine.
+    for (let top = history.scrollTop; top < history.scrollHeight - history.clientHeight + 10; top += 10) {
       history.scrollTo(0, top);
-      // A dispatched event needs no frame, during which the view would rest on a busy machine.
-      history.dispatchEvent(new Event("scroll"));
+      await new Promise((resolve) => setTimeout(resolve, 20));
     }
   });
   for (let count = 0; count < 2; count++) await waitForRefresh(page);
@@ -249,6 +255,7 @@ test("input delays the idle lock, and polling and arriving mail do not", async (
 
 test("a locked client is wiped without its passphrase, and each tab says so once", async () => {
   const tab = await openSecondTab();
+  await serveAssetsFromDisk();
   await tab.getByRole("heading", { name: "qpost is locked" }).waitFor();
   const exit = once(/** @type {import("node:child_process").ChildProcess} */ (daemon), "exit");
   await page.getByRole("button", { name: "Wipe", exact: true }).click();

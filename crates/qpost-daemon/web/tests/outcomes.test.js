@@ -33,6 +33,12 @@ async function selectContact(name) {
 const waitForMailToBen = (text) =>
   retryUntilSuccess(async () => assert.match(await network.runQpost("inbox --dir ben"), new RegExp(text)));
 
+/** @param {() => Promise<void>} action */
+async function runWhileSuspended(action) {
+  daemon.kill("SIGSTOP");
+  await action().finally(() => daemon.kill("SIGCONT"));
+}
+
 before(async () => {
   daemon =
     (await network.startWithClients({ kiona: "Kiona", ana: "Ana", ben: "Ben" }))[0] ?? assert.fail("no daemon started");
@@ -99,6 +105,49 @@ test("a further or a forwarded copy outlasts a disappearing text only with the u
   assert.equal(await countMessages("Source"), 1);
   await clickButton("Send anyway");
   await waitForMailToBen("Source");
+});
+
+test("a forwarding dialog sends only the text that it shows, and closes when that is gone", async () => {
+  for (const text of ["Private", "Public"]) await network.runQpost(`send --dir ana Kiona ${text}`);
+  await selectContact("Ana");
+  const clickForward = (/** @type {string} */ text) =>
+    page.locator(".received", { hasText: text }).getByText("Forward").click();
+  await page.locator(".received", { hasText: "Public" }).waitFor();
+  await runWhileSuspended(() => clickForward("Private").then(() => clickForward("Public")));
+  await waitForRefresh(page);
+  const shownText = await page.locator("#forward-excerpt").innerText();
+  await page.getByLabel("Group or contact").fill("Ben");
+  await page.locator("#forward-matches").getByText("Ben").click();
+  await clickButton("Forward to Ben");
+  await clickButton("Send anyway");
+  await page.locator(".sent", { hasText: shownText }).waitFor();
+  assert.equal(await countMessages(shownText === "Public" ? "Private" : "Public"), 1);
+  await selectContact("Ana");
+  await clickForward("Private");
+  await page.getByRole("dialog").waitFor();
+  await runCommand("delete --conversation Ana");
+  await page.getByRole("dialog").waitFor({ state: "hidden" });
+});
+
+test("a file that is cancelled during its request is not sent without a word", async () => {
+  await page
+    .locator("#attachment-picker")
+    .setInputFiles({ name: "late.txt", mimeType: "text/plain", buffer: Buffer.from("a") });
+  await page.getByText("It is sent as it is").waitFor();
+  /** @type {(route: import("playwright-core").Route) => Promise<void>} */
+  const cancelDuringRequest = (route) => clickButton("Cancel").then(() => route.continue());
+  await page.route(/\d\/files$/, cancelDuringRequest);
+  await clickButton("Send file");
+  await page.getByText("Cancel came too late").waitFor();
+});
+
+test("a deletion reports no message that was delivered before its dialog", async () => {
+  await page.getByText("Safe to go offline").waitFor();
+  await selectContact("Ben");
+  await clickButton("Delete conversation");
+  await clickButton("Delete");
+  await page.locator("#no-conversation").waitFor();
+  assert.equal(await page.locator("#report-text").textContent(), "");
 });
 
 test("a restored client shows where its held messages are, and sends one only after a confirmation", async () => {
