@@ -190,6 +190,19 @@ fn client_with_140_mailboxes_delays_no_single_message_and_is_named() {
     assert!(model.read_mail(&[]) <= 3);
 }
 
+/// Each has a caption and 28 chunks.
+#[test]
+#[should_panic(expected = "W435")]
+fn sender_of_six_photos_is_no_flooder() {
+    let mut model = return_after_flood(174, &[], 174, 10);
+    for _ in 0..10 {
+        model.run_round(0);
+        model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(168)).unwrap();
+        model.backlog.record_floods(model.inputs.round);
+        assert!(model.backlog.list_flooders().is_empty(), "W435: the sender of the files is named");
+    }
+}
+
 #[test]
 fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion() {
     for (cell_count, file_count, expected) in [(25, 24, false), (147, 146, false), (25, 0, true), (200, 199, true)] {

@@ -226,3 +226,22 @@ fn flood_causes_no_notice_of_loss_with_a_retention_of_40_rounds() {
     model.run_rounds(400);
     assert!(!model.groups[0].has_loss);
 }
+
+#[test]
+#[should_panic(expected = "W570")]
+fn member_that_catches_up_between_two_absences_gets_no_notice_of_loss() {
+    let mut model = Model::join_network(ModelNetwork { retention_rounds: 100, ..create_network(6) }, 1, 1000, 1);
+    model.skip_stored_rows();
+    model.join_group(vec![ClientId(1), ClientId(2)], false);
+    model.run_rounds(20);
+    for absence_count in 1..=2 {
+        model.publish_rounds(60, 0, 0);
+        model.run_rounds(4);
+        let has_caught_up = (0..30).any(|_| {
+            model.run_rounds(1);
+            !model.groups[0].scan.has_unread_lines(18)
+        });
+        assert!(has_caught_up && (absence_count == 2 || !model.groups[0].has_loss));
+    }
+    assert!(!model.groups[0].has_loss, "W570: a member that has read every line has a notice of loss");
+}
