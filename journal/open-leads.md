@@ -33,6 +33,34 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - `reading_spare_count` includes newcomers whose repair the monitor has not queried.
 - While 100 servers with 12,000 clients stalled on a saturated machine, its sockets grew from 450,000 to 1,100,000, and no recovery was seen (one run).
 
+## Leads after 0.4.0
+
+Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
+
+- **Groups and announcements**
+  - `Notice::into_bytes` drops a writer's exclusions first when it trims the snapshot of a large group.
+  - A returning writer may pass its barrier before it polls a mailbox that was added meanwhile, and so miss a removal. Five schedules did not show it.
+  - An epoch's number is the round of the owner's fetch. If that reply is over a round late, an addition may fall within the audience of an earlier text.
+  - An announcer that is away for two retention periods during a long announcement sends only the rest, which is `delivered` and never shown.
+  - A member that accepted late withheld two new texts for over 20 rounds, behind expired predecessors (one run).
+  - A writer that 0.4.0 blocked is told only once its epoch ends. A member that has blocked the owner gets no notice when that owner is revoked.
+  - An online member whose writers have over three pages in one column may get false notices of loss (one inconclusive run).
+  - Five of about 7,000 seeds of the group model fail. One of them, which reports a reader outside the audience, has not been analyzed.
+- **Mail**
+  - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
+  - A blocked sender's unread cell keeps a restored client's backup secret after a message has disappeared (`expire_backup_secret`).
+  - A kill during `confirm_backup` leaves a temporary copy of the backup beside it.
+  - One row that no server can repair would raise every `first_held_row`, and exclude all earlier rows until it expires.
+- **Restarts**
+  - While both parts of a split ran, `submit` failed because the network had moved on. It had paused the selected part for 60 s, although it reported no effect (one run).
+  - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run).
+  - A survey uses the rendezvous names only if fewer than 5 servers answer, so 5 replaced servers could supply a stale base.
+  - `restart sign` printed an earlier list of announcers than the one that the survivors kept (one run).
+  - A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota and a possible second copy (one run).
+- **The page**
+  - If the lifetime is switched off while its dialog shows the earlier value, confirming that value does nothing (one run).
+  - After a wipe, the page advises `qpost open` for a new link.
+
 ## Settled leads on restarts
 
 A model settled these.
