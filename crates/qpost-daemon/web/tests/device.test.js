@@ -197,7 +197,7 @@ test("only a message that was wholly on the screen starts its timer, also after 
   await page.locator(".received .text", { hasText: "last" }).waitFor();
   await page.locator("#history").evaluate(async (history) => {
     // The timers run in order, so the view moves between any two samples, also on a busy machine.
-    for (let top = history.scrollTop; top < history.scrollHeight - history.clientHeight + 10; top += 10) {
+    for (let top = history.scrollTop; top < history.scrollHeight - history.clientHeight + 5; top += 5) {
       history.scrollTo(0, top);
       await new Promise((resolve) => setTimeout(resolve, 20));
     }
