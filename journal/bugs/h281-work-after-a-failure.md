@@ -8,8 +8,7 @@ Each test is in `recovery.rs` of the server's network tests, and failed without 
 
 | cause | fix | test |
 |---|---|---|
-| An overload turned probes off, so a lost leader cost four rounds. | Under overload a probe waits for the next keep-alive. | `power_loss_of_30_percent_is_detected_although_links_have_queues` |
-| Late shuffles ran without a pause, and strict priorities starved the polls, rows and replies. | Each lower priority gets one byte for seven. | `late_shuffles_after_a_power_loss_leave_the_polls_a_part_of_the_links`, `polls_are_answered_in_every_round_on_links_with_half_of_the_needed_rate` |
+| Late shuffles ran without a pause, and strict priorities starved the polls, rows and replies. | Each lower priority gets one byte for seven. | `mail_is_read_after_a_power_loss_of_30_percent_during_a_shuffle`, `late_shuffles_after_a_power_loss_leave_the_polls_a_part_of_the_links`, `polls_are_answered_in_every_round_on_links_with_half_of_the_needed_rate` |
 | Relayed shares queued behind the shuffle, so clients added spare gateways. Queued rows were also repaired. | Relays have a higher priority. Repair waits for up to a round while the link is busy. | The same; not tested apart |
 | Too few survivors held the preparations, but each counted its own as usable. Every shuffle then computed one, and left no time for a batch. | Such a shuffle makes the next batch due, ahead of a late shuffle. | `preparations_that_too_few_survivors_hold_are_replaced` |
 | Servers waited for reports of servers that had left the attempt. | They leave once the rest is no quorum. | `attempt_whose_quorum_has_left_is_retried_without_a_timeout` |
@@ -20,7 +19,7 @@ No leader chooses the limit, so none can starve the polls with it.
 
 ## Measurements
 
-Simulated, with rounds of 10 s, one run each. The builds had switches for each change, and an earlier form of the probe.
+Simulated, with rounds of 10 s, one run each. The builds had switches for each change, and probes under overload, which were removed later.
 
 | set-up | before | after |
 |---|---|---|
@@ -34,8 +33,16 @@ Simulated, with rounds of 10 s, one run each. The builds had switches for each c
 
 - One byte for three read 0.7 rounds sooner, but the commits were still a round late eight rounds after the fault. With one for seven they had recovered after six.
 - Pings to the peers that had been silent for the overdue timeout starved the polls of servers with slow processors.
-- Delaying a late shuffle until the next deadline lowered the lag in one of three runs, and let no client read sooner.
+- At first, every probe that awaited a keep-alive counted toward the half of the peers whose silence restarts all timeouts. Real processes then still lost four rounds.
+- Probes that timed out on a busy link marked live servers, and failed `shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits`.
+- Delaying a late shuffle until the next deadline lowered the lag a little, and let no client read sooner, in the simulation or on real processes.
 - Keeping to the declared rate under any backlog answered few further polls, and would stall networks that declare too little.
+
+## What remains of H281
+
+An overload turns probes off, so the survivors can wait four rounds for a lost leader. A probe that sends no ping, and awaits the next keep-alive on an idle link, removed that
+in two real runs. It still marked live servers during a shuffle of 18 rounds, and was taken out again. Even with it, the commits stayed 0.1 to 0.5 rounds late, and the last
+client read after 7.3 rounds in both runs, where the case allows 7. The simulated tests do not show either remainder.
 
 ## What remains of H280
 

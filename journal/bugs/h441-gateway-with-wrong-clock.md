@@ -13,8 +13,13 @@ as soon as most members have.
 | 0.3 rounds ahead | 12.0 rounds | 4.0 |
 | 0.3 rounds behind | 5.3 | 3.3 |
 
-The tail of 33 rounds did not appear in two simulated runs, and no second cause was found in the recipient.
+**The second cause** was not in the recipient. With the first fix, the real case still had texts that took 44 rounds. Three fast servers exceed t, so all others followed them
+into the shuffle and the polls, and then refused the fetches of the clients with late send times. In the simulation, clocks 0.6 rounds ahead stopped all reading. An attempt
+whose deadline has not passed now needs more servers than may crash.
 
-**Test.** `every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`, which lacked 15 of 40 fetches without the fix.
+A gateway also released second parts only from a loop that slept until its own deadline, which seed 4 of `clock-steps` showed. It now does so whenever it forwards.
+Another model then found that a gateway 1.2 rounds behind still forwarded late, because it counted only the batches of its own round.
+
+**Test.** `every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`, which lacked 15 of 40 fetches without the first fix. Its offsets of 0.6 and 1.5 rounds are for the second.
 
 **Cost.** One further upload per refusal. Replacements share the second gateway's checksum seeds, so a Byzantine one can spoil its successor's reply.

@@ -7,12 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qpost_protocol::{ServerId, ServerSet};
 
+use crate::traffic::Meter;
 use crate::{MAX_FRAME_BYTES, Topic};
 
 /// The unused permits for large frames that stay valid.
 const MAX_PERMITS: usize = 8;
 /// The large frames that may be incomplete at the same time.
 pub const MAX_LARGE_FRAMES: usize = 4;
+/// Large frames whose progress differs by less are displaced oldest first.
+const PROGRESS_UNIT_BYTES: u64 = 512 << 10;
 
 /// The memory limits of a [`Mesh`](super::Mesh).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,8 +54,16 @@ impl Default for Limits {
 pub(super) struct LargeFrames {
     /// Oldest first.
     permits: VecDeque<(ServerId, Topic)>,
-    /// The senders of the incomplete large frames, oldest first.
-    incomplete: VecDeque<ServerId>,
+    /// Oldest first.
+    incomplete: Vec<IncompleteFrame>,
+}
+
+struct IncompleteFrame {
+    sender: ServerId,
+    /// That of the sender's connection.
+    meter: Meter,
+    /// The bytes that the connection had received before the frame.
+    start_bytes: u64,
 }
 
 impl LargeFrames {
@@ -63,24 +74,33 @@ impl LargeFrames {
     }
 
     /// Consumes the permit of `peer`, and returns whether it had one and no other incomplete large frame.
-    pub(super) fn start_frame(&mut self, peer: ServerId, topic: Topic) -> bool {
-        let is_busy = self.incomplete.contains(&peer);
+    pub(super) fn start_frame(&mut self, peer: ServerId, topic: Topic, meter: &Meter) -> bool {
+        let is_busy = self.get_senders().contains(peer);
         let index = self.permits.iter().position(|&permit| permit == (peer, topic) && !is_busy);
-        self.incomplete.extend(index.and_then(|index| self.permits.remove(index)).map(|(sender, _)| sender));
+        if let Some(index) = index {
+            self.permits.remove(index);
+            let start_bytes = meter.get_connection_totals().bytes_received;
+            self.incomplete.push(IncompleteFrame { sender: peer, meter: meter.clone(), start_bytes });
+        }
         index.is_some()
     }
 
-    /// Returns the sender of the oldest incomplete frame if there are too many. The caller disconnects it.
+    /// Returns the sender of the least advanced frame before the newest, if there are too many. The caller disconnects it.
     pub(super) fn evict_sender(&mut self) -> Option<ServerId> {
-        (self.incomplete.len() > MAX_LARGE_FRAMES).then(|| self.incomplete.pop_front())?
+        let count_bytes =
+            |frame: &IncompleteFrame| frame.meter.get_connection_totals().bytes_received - frame.start_bytes;
+        let frames = self.incomplete.iter().take(MAX_LARGE_FRAMES).filter(|_| self.incomplete.len() > MAX_LARGE_FRAMES);
+        let sender = frames.min_by_key(|frame| count_bytes(frame) / PROGRESS_UNIT_BYTES)?.sender;
+        self.finish_frame(sender);
+        Some(sender)
     }
 
     pub(super) fn get_senders(&self) -> ServerSet {
-        self.incomplete.iter().copied().collect()
+        self.incomplete.iter().map(|frame| frame.sender).collect()
     }
 
     /// Records that the large frame of `peer` is complete, or that its connection has ended.
     pub(super) fn finish_frame(&mut self, peer: ServerId) {
-        self.incomplete.retain(|&sender| sender != peer);
+        self.incomplete.retain(|frame| frame.sender != peer);
     }
 }

@@ -46,7 +46,7 @@ pub(super) async fn run_link(
         let Err(error) = write_frames(&writer_shared, peer, &writer_queue, &writer_recovery, writer).await;
         error
     });
-    directions.spawn(read_frames(shared.clone(), peer, receiver));
+    directions.spawn(read_frames(shared.clone(), peer, receiver, meter.clone()));
     tokio::select! {
         biased;
         error = queue.wait_for_failure() => error,
@@ -118,7 +118,7 @@ async fn write_frames(
     }
 }
 
-async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver) -> NetError {
+async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameReceiver, meter: Meter) -> NetError {
     // The topic and length of the peer's incomplete large frame.
     let (mut large_header, mut has_warned) = (None, false);
     let mut budget = ReceiveBudget::new(&shared, peer);
@@ -135,7 +135,7 @@ async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameRec
             if !is_large && budget.start_frame(&shared, topic, length) {
                 return Ok(true);
             }
-            if is_large && length <= large_frame_bytes && shared.start_large_frame(peer, topic) {
+            if is_large && length <= large_frame_bytes && shared.start_large_frame(peer, topic, &meter) {
                 large_header = Some((topic, length));
                 return Ok(true);
             }

@@ -38,6 +38,7 @@ pub use self::relay::RELAY_TOPIC;
 use self::relay::Relaying;
 use self::tunnel::Tunnels;
 use crate::frame::Priority;
+use crate::traffic::Meter;
 use crate::{Credentials, InboundConnection, NetError, Topic, Traffic};
 
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -125,10 +126,10 @@ impl Shared {
     }
 
     /// Returns whether `peer` may send a large frame, and disconnects the sender of the frame that it displaces.
-    fn start_large_frame(&self, peer: ServerId, topic: Topic) -> bool {
+    fn start_large_frame(&self, peer: ServerId, topic: Topic, meter: &Meter) -> bool {
         let (is_permitted, evicted) = {
             let mut large_frames = self.large_frames.lock();
-            (large_frames.start_frame(peer, topic), large_frames.evict_sender())
+            (large_frames.start_frame(peer, topic, meter), large_frames.evict_sender())
         };
         if let Some(evicted) = evicted
             && let Some(evicted) = self.peers.read().get(&evicted)
@@ -344,9 +345,9 @@ impl Mesh {
         }
     }
 
-    /// Pings `peers`, or under overload awaits their next records. If over a twentieth of all peers are late to answer, it pings the others too.
+    /// Pings `peers`, unless the mesh is overloaded. If over a twentieth of all peers are late to answer, it pings the others too.
     pub fn probe_peers(&self, peers: &ServerSet) {
-        if !peers.is_empty() {
+        if !peers.is_empty() && !self.is_overloaded() {
             self.0.shared.probes.request_probes(peers);
         }
     }

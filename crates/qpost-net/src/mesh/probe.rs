@@ -13,7 +13,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::{OVERLOAD_TIMEOUT_FACTOR, Shared};
+use super::Shared;
 use crate::recovery::Recovery;
 
 /// The checks after which a ping has timed out. They allow for two consecutive losses of a packet.
@@ -54,29 +54,15 @@ struct PendingPing {
     recovery: Arc<Recovery>,
     /// It counts checks instead of elapsed time, so that a pause of this process is not attributed to the peer.
     check_count: u32,
-    /// Whether no ping was sent. Under overload pings would add to the queues, so the peer's next keep-alive is the answer.
-    is_passive: bool,
-}
-
-impl PendingPing {
-    /// Returns the checks since its answer was due. An idle peer sends a keep-alive every third of `idle_timeout`.
-    fn count_overdue_checks(&self, idle_timeout: Duration) -> u32 {
-        let keep_alive_checks = (idle_timeout / 3).div_duration_f64(get_check_interval(idle_timeout)).ceil() as u32;
-        self.check_count.saturating_sub(if self.is_passive { keep_alive_checks } else { 0 })
-    }
 }
 
 /// Pings those of `peers` that are connected, responsive and not in `pending`.
 fn send_pings(shared: &Shared, peers: &ServerSet, pending: &mut BTreeMap<ServerId, PendingPing>) {
-    let is_passive = shared.relaying.lock().overload.is_overloaded();
     for peer in peers.iter() {
         if let Some(recovery) = shared.get_recovery(peer).filter(|recovery| !recovery.liveness.is_unresponsive()) {
             pending.entry(peer).or_insert_with(|| {
-                match is_passive {
-                    true => recovery.liveness.await_record(),
-                    false => recovery.liveness.request_ping(),
-                }
-                PendingPing { recovery, check_count: 0, is_passive }
+                recovery.liveness.request_ping();
+                PendingPing { recovery, check_count: 0 }
             });
         }
     }
@@ -99,19 +85,17 @@ pub(super) async fn run_probes(shared: Arc<Shared>) {
         pending.values_mut().for_each(|ping| ping.check_count += 1);
 
         let connected = shared.connected.borrow().clone();
-        let count_overdue = |ping: &PendingPing| ping.count_overdue_checks(shared.get_idle_timeout());
-        let late_count = pending.values().filter(|ping| count_overdue(ping) >= LATE_CHECKS).count();
+        let late_count = pending.values().filter(|ping| ping.check_count >= LATE_CHECKS).count();
         if MASS_FAILURE_DIVISOR * late_count > connected.len() && Instant::now() >= next_full_probe_time {
             next_full_probe_time = Instant::now() + Timeouts::from_round_duration(shared.get_idle_timeout()).step;
             send_pings(&shared, &connected, &mut pending);
         }
-        // The cause is then probably a full link or this server's own processor, so the timeouts start again.
-        if 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
-            pending.values_mut().for_each(|ping| ping.check_count -= count_overdue(ping).saturating_sub(LATE_CHECKS));
-        }
         let is_overloaded = shared.relaying.lock().overload.is_overloaded();
-        let max_check_count = TIMEOUT_CHECKS * if is_overloaded { OVERLOAD_TIMEOUT_FACTOR } else { 1 };
-        let timed_out = Vec::from_iter(pending.extract_if(.., |_, ping| count_overdue(ping) >= max_check_count));
+        // The cause is then probably a full link or this server's own processor, so the timeouts start again.
+        if is_overloaded || 2 * (pending.len() + probes.get_unresponsive_peers().len()) >= connected.len() {
+            pending.values_mut().for_each(|ping| ping.check_count = ping.check_count.min(LATE_CHECKS));
+        }
+        let timed_out = Vec::from_iter(pending.extract_if(.., |_, ping| ping.check_count >= TIMEOUT_CHECKS));
         if !timed_out.is_empty() {
             tracing::debug!(peers = ?ServerSet::from_iter(timed_out.iter().map(|&(peer, _)| peer)), "peers are unresponsive");
             for (peer, PendingPing { recovery, .. }) in timed_out {

@@ -32,11 +32,6 @@ impl Liveness {
         self.has_work.notify_one();
     }
 
-    /// Awaits any record as the answer, without a ping.
-    pub(crate) fn await_record(&self) {
-        self.state.lock().awaits_answer = true;
-    }
-
     /// Records the arrival of a record with `plaintext`, which is empty for a pull.
     pub(crate) fn record_arrival(&self, plaintext: &[u8]) {
         let state = &mut *self.state.lock();

@@ -57,6 +57,19 @@ fn stalled_large_frames_are_displaced_by_a_newer_one() {
 }
 
 #[test]
+fn large_frame_that_is_half_complete_is_not_displaced_by_newer_ones() {
+    let mut cluster = start_limited_cluster(7);
+    for peer in 1..7 {
+        cluster.simulation.set_host_bandwidth(HostId(peer.into()), std::num::NonZeroU64::new(8_000_000));
+        cluster.get_mesh(0).permit_large_frame(ServerId(peer), 1);
+        cluster.get_mesh(peer).send_bulk(ServerId(0), 1, vec![0; LARGE_BYTES].into());
+        cluster.run_for(if peer == 1 { 2 * SECOND } else { SECOND / 5 });
+    }
+    cluster.run_for(2 * SECOND);
+    assert_eq!(take_headers(&cluster), [(1, 1, LARGE_BYTES)]);
+}
+
+#[test]
 fn peers_that_never_read_share_one_pool_and_do_not_displace_a_reader() {
     let mut cluster = start_limited_cluster(8);
     let (mesh, payload) = (cluster.get_mesh(0), Bytes::from(vec![0; LARGE_BYTES]));

@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use qpost_protocol::parameters::get_crash_tolerance;
 use qpost_protocol::{Round, ServerId, ServerSet};
 
 use super::evidence::{wait_for_accusations, wait_if_excluded};
@@ -14,6 +15,7 @@ use super::inbox::AttemptId;
 use super::{Attempt, AttemptDriver};
 use crate::ServerError;
 use crate::ledger::{LedgerState, LedgerView};
+use crate::transport::Topic;
 
 /// The attempts after which a pipeline waits for the next deadline.
 const MAX_ATTEMPTS_PER_ROUND: u8 = 4;
@@ -114,6 +116,9 @@ impl AttemptId {
 /// Waits until more than t servers are in `earliest` or a later attempt of the same stage, and returns
 /// the latest attempt for which that holds. Honest servers can have wrong clocks, so attempts of future rounds do not count.
 ///
+/// An attempt whose deadline has not passed here needs more servers than may crash. It would end the round before clients
+/// have sent, so a tolerated group with fast clocks must not start it.
+///
 /// Within the round of `earliest`, only the servers for which `is_counted` holds count.
 pub async fn wait_for_peer_attempt(
     driver: &AttemptDriver,
@@ -121,6 +126,7 @@ pub async fn wait_for_peer_attempt(
     is_counted: impl Fn(ServerId) -> bool,
 ) -> AttemptId {
     let threshold = driver.context.get_view().state.threshold;
+    let early_count = threshold.max(get_crash_tolerance(driver.context.get_view().state.members.len()));
     driver
         .inbox
         .wait_for_value(|state| {
@@ -131,7 +137,9 @@ pub async fn wait_for_peer_attempt(
             let latest_round = driver.context.get_latest_plausible_round();
             let attempts = attempts.filter(|id| id.round <= latest_round);
             let mut attempts: Vec<_> = attempts.filter(|id| id.stage == earliest.stage && *id >= earliest).collect();
-            (attempts.len() > threshold).then(|| *attempts.select_nth_unstable_by(threshold, |a, b| b.cmp(a)).1)
+            attempts.sort_unstable_by(|a, b| b.cmp(a));
+            let is_due = |id: &&AttemptId| driver.topic == Topic::Preparation || id.round < driver.context.get_round();
+            attempts.iter().skip(threshold).find(is_due).max(attempts.get(early_count)).copied()
         })
         .await
 }

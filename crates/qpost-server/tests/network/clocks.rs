@@ -39,9 +39,10 @@ fn assert_new_text_is_read(cluster: &mut Cluster) {
 }
 
 /// A gateway whose clock is fast refuses fetches, and one whose clock is slow would forward them after the polls have begun.
+/// Three fast servers exceed t, and would draw the others into the polls before any client has sent.
 #[test]
 fn every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round() {
-    for step_millis in [3, -3].map(|tenths| tenths * ROUND.as_millis() as i64 / 10) {
+    for step_millis in [3, 6, 15, -3, -12].map(|tenths| tenths * ROUND.as_millis() as i64 / 10) {
         let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
         step_clocks(&mut cluster, 7..10, step_millis);
         cluster.run_rounds(24);

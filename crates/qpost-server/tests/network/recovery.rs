@@ -71,7 +71,7 @@ fn assert_mail_is_read_after_power_loss(seed: u64, servers: Range<usize>, fault_
 }
 
 #[test]
-fn power_loss_of_30_percent_is_detected_although_links_have_queues() {
+fn mail_is_read_after_a_power_loss_of_30_percent_during_a_shuffle() {
     assert_mail_is_read_after_power_loss(1, 14..20, 10.35);
 }
 

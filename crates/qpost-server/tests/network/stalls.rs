@@ -92,13 +92,12 @@ fn mail_is_read_between_shuffles_that_take_over_four_rounds() {
 }
 
 #[test]
-#[should_panic(expected = "T492")]
 fn mail_is_read_between_slow_shuffles_of_300_mailboxes() {
     for seed in 1..=2 {
         let mut cluster = start_slow_network(seed, 300, 1_000_000);
         let log = cluster.clients[1].1.clone();
         let result = cluster.simulation.run_until(60 * ROUND, || !log.lock().read_texts.is_empty());
-        assert!(result.is_ok(), "T492: the text is unread after 60 rounds with seed {seed}");
+        assert!(result.is_ok(), "the text is unread after 60 rounds with seed {seed}");
         cluster.assert_all_read(1);
     }
 }

@@ -72,8 +72,10 @@ impl OpenedFetches {
     }
 }
 
-/// Forwards the fetches of `round` for which this server is the gateway, unless it has done so.
+/// Forwards the fetches of `round` for which this server is the gateway, unless it has done so. The second parts of earlier
+/// replies are due at the same time.
 pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
+    polls.release_second_parts(round);
     let batches: Vec<_> = {
         let mut rounds = polls.rounds.lock();
         let relayed = rounds.entry(round).or_default();
@@ -101,10 +103,14 @@ pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
 /// Stores a gateway's `batch`. The batches of most members show that the deadline has passed, even if this server's clock is slow.
 pub fn deliver_fetch_batch(polls: &Polls, gateway: ServerId, batch: Bytes) {
     polls.forwarded_fetches.deliver_batch(gateway, batch);
-    let (state, round) = (&polls.context.get_view().state, polls.context.get_round());
-    if 2 * polls.forwarded_fetches.get_senders(round).intersection(&state.get_member_set()).len() > state.members.len()
-    {
-        forward_fetches(polls, state, round);
+    let (state, own_round) = (&polls.context.get_view().state, polls.context.get_round());
+    // A gateway also accepts the fetches of its next round.
+    for round in [own_round, own_round + 1] {
+        if 2 * polls.forwarded_fetches.get_senders(round).intersection(&state.get_member_set()).len()
+            > state.members.len()
+        {
+            forward_fetches(polls, state, round);
+        }
     }
 }
 
@@ -143,7 +149,6 @@ async fn forward_at_deadlines(polls: &Polls) -> Infallible {
         let round = polls.context.get_round();
         polls.context.sleep_until_round_time(round, 1.0).await;
         forward_fetches(polls, &polls.context.get_view().state, round);
-        polls.release_second_parts(round);
         polls.context.sleep_until_round_time(round + 1, BATCH_PULL_TIME).await;
         let state = &polls.context.get_view().state;
         let expected = polls.context.get_responsive_servers().intersection(&state.get_member_set());
