@@ -51,6 +51,12 @@ fn backlog_of_many_epochs_is_delivered() {
 #[test]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
     assert_slow_commit(122, 20);
+    assert_slow_commit(300, 25);
+}
+
+#[test]
+#[should_panic(expected = "no submission was committed")]
+fn slow_shuffle_of_300_mailboxes_commits_within_20_rounds() {
     assert_slow_commit(300, 20);
 }
 

@@ -408,3 +408,25 @@ fn last_held_text_returns_its_sequence_number() {
 fn text_that_was_committed_before_the_removal_of_its_absent_writer_is_not_held() {
     assert_eq!(send_text_around_removal().1, [0; 0], "W534");
 }
+
+/// The owner learns of the departure only after the member has joined again, and starts a new membership after the text's audience.
+#[test]
+#[should_panic(expected = "W571")]
+fn text_after_a_repeated_invitation_is_not_held_by_the_earlier_departure() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(30));
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    member.leave_group();
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 3);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    assert!(member.accept_invitation());
+    let mut conversation = Conversation::default();
+    let id = conversation.outgoing.allocate_id(0, 0);
+    member.record_audience(id, 240_000);
+    let sealed = seal_text(&member, id, "text", &mut Rng::seed_from_u64(4));
+    conversation.outgoing.handle_new_message(id, 4, 240_000, &sealed);
+    assert_eq!(member.list_held_texts(&conversation.outgoing, 4), [0; 0]);
+    deliver_reply(&mut member, &mut owner);
+    apply_reading(&mut owner, 5);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    assert_eq!(member.list_held_texts(&conversation.outgoing, 6), [0; 0], "W571");
+}
