@@ -11,5 +11,4 @@ has the receipt, or no cell of the peer is unread.
 **Tests.** `text_that_is_written_between_two_unfetched_changes_has_the_first_lifetime`,
 `text_that_is_written_after_two_unfetched_changes_has_the_second_lifetime`.
 
-**Open (L542).** The times are those of two devices. A change under a slow clock that no server has corrected gives the contact's earlier
-unconfirmed texts a timer, though only those from after the client was last online: `change_under_a_slow_clock_gives_no_earlier_text_a_timer` is expected to fail.
+The times were those of two devices, which caused [L542](L542-backdated-lifetime.md).

@@ -9,6 +9,4 @@ first shown during the first start.
 
 **Test.** `second_step_back_shortens_no_timer_that_started_after_the_first`.
 
-**Open (S544).** The same model saw a stopped client with a constantly slow clock keep a due message for the clock's error. The stored
-readings equal those of a correction, which must shorten no timer. Telling them apart needs a clock that counts from the boot.
-`stopped_client_with_a_slow_clock_erases_a_due_message` is expected to fail.
+The same model found [S544](S544-slow-clock-keeps-message.md).

@@ -1,4 +1,4 @@
-//! The wall clock.
+//! The wall clock, and the time since the boot.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -16,6 +16,30 @@ pub struct Clock {
     virtual_origin: Option<(Handle, Instant, u64)>,
     offset_millis: i64,
     adjustment_millis: Option<Arc<AtomicI64>>,
+}
+
+/// A reading of the clock that counts from the boot, also during a suspension, and that nobody can set.
+#[derive(Clone, Copy)]
+pub struct BootTime {
+    /// Random, and new at each boot.
+    pub boot_id: u128,
+    /// The time since that boot.
+    pub uptime_millis: u64,
+}
+
+#[cfg(target_os = "linux")]
+fn read_boot_time() -> Option<BootTime> {
+    static BOOT_ID: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| {
+        let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
+    });
+    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
+    Some(BootTime { boot_id: (*BOOT_ID)?, uptime_millis: uptime.as_millis() as u64 })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_boot_time() -> Option<BootTime> {
+    None
 }
 
 impl Clock {
@@ -54,6 +78,11 @@ impl Clock {
         origin_millis.saturating_add(elapsed.as_millis() as u64).saturating_add_signed(offset_millis)
     }
 
+    /// Returns `None` if this clock is virtual, or the operating system does not identify its boots.
+    pub fn get_boot_time(&self) -> Option<BootTime> {
+        if self.is_virtual() { None } else { read_boot_time() }
+    }
+
     /// Returns once the clock reads `unix_millis` or later.
     pub async fn sleep_until(&self, unix_millis: u64) {
         while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {
@@ -80,5 +109,14 @@ mod tests {
         assert_eq!((skewed.get_unix_millis(), clock.get_unix_millis()), (60_000, 60_300));
         clock.sleep_until(0).await;
         assert_eq!(clock.get_unix_millis(), 60_300);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn boot_time_advances_and_ignores_the_offset() {
+        let first = Clock::from_system().get_boot_time().unwrap();
+        std::thread::sleep(Duration::from_millis(5));
+        let second = Clock::from_system().with_offset(-60_000).get_boot_time().unwrap();
+        assert!(first.boot_id == second.boot_id && first.uptime_millis < second.uptime_millis);
     }
 }

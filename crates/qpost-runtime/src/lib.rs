@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::{cell::Cell, time::Duration};
 
 pub use backoff::Backoff;
-pub use clock::Clock;
+pub use clock::{BootTime, Clock};
 pub use database::open_database;
 pub use disk::{DISK_PAGE_BYTES, DirectoryDisk, Disk, File, FileIdentity, MemoryDisk, WriteBackDisk};
 pub use entropy::{Entropy, Rng};

@@ -317,6 +317,7 @@ impl Worker {
         }
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
+        records.record_round_times(parameters)?;
         let directory = self.rounds.files.open_directory()?;
         self.replace_pinned_keys(records, &directory, round)?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());

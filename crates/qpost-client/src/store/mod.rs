@@ -18,6 +18,7 @@ mod held_messages;
 mod idle_messages;
 mod inbox_listing;
 mod migration;
+mod missed_settings;
 mod outbox;
 mod page_sessions;
 mod ratchets;

@@ -147,7 +147,10 @@ impl Transaction<'_> {
         arrival: Arrival,
     ) -> Result<()> {
         self.record_notice(sender, payload.get_notice(), arrival.row)?;
-        payload.find_timer_setting().map_or(Ok(()), |setting| self.recover_timer_setting(sender, setting))?;
+        if let Some(setting) = payload.find_timer_setting() {
+            self.recover_timer_setting(sender, setting)?;
+            self.record_setting_round(sender, setting.clamp_fields(), payload.get_round())?;
+        }
         self.confirm_held_messages(sender, &payload)?;
         self.confirm_disappeared_messages(sender, &payload)?;
         let mut history = History::new();
@@ -250,7 +253,7 @@ impl Transaction<'_> {
         secret: &MessageSecret,
         (peer, sender): (&Contact, &Contact),
         is_sender_revoked: bool,
-        ShownMessage { chunks, sent_unix_millis, missing_count, .. }: ShownMessage,
+        ShownMessage { chunks, sent_unix_millis, first_round, missing_count, .. }: ShownMessage,
         bytes: &[u8],
     ) -> Result<(Option<u64>, Message)> {
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
@@ -271,8 +274,9 @@ impl Transaction<'_> {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
         let position = self.append_to_timeline(peer, MessageReference::Inbox(index))?;
-        self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer)?;
-        self.apply_missed_setting(peer.id, position, MessageReference::Inbox(index), sent_unix_millis)?;
+        self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer, Some(first_round))?;
+        let written_unix_millis = self.bound_written_time(sent_unix_millis, Some(first_round))?;
+        self.apply_missed_setting(peer.id, position, MessageReference::Inbox(index), written_unix_millis)?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;

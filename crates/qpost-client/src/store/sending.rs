@@ -76,7 +76,7 @@ impl Transaction<'_> {
             file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
         })?;
         let position = self.append_to_timeline(&to, MessageReference::Outbox(id))?;
-        self.record_timer((to.id, self.mailbox_ids[0]), position, MessageReference::Outbox(id), timer)?;
+        self.record_timer((to.id, self.mailbox_ids[0]), position, MessageReference::Outbox(id), timer, None)?;
         let (state, byte_count) = (MessageState::Queued, text.len());
         let message =
             OutboxRecord { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
@@ -141,6 +141,7 @@ impl Transaction<'_> {
     ) -> Result<Option<(Contact, Frame, SubmittedPayload)>> {
         let round = submission.round;
         self.record_sending_round(round)?;
+        self.date_settings(round)?;
         if let Some(peer) = slot_owner.map(|id| self.get_peer(id)).transpose()?
             && peer.can_use_slot(directory)?
         {

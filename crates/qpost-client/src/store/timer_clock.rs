@@ -1,19 +1,22 @@
 //! The time of the timers of disappearing messages. It advances with the device's clock, but never goes back with it.
 //!
-//! A step forward cannot be told from time during which the client was stopped, so it counts. The exception is one that undoes a
-//! step back. The servers' time corrects what remains.
+//! Within one boot, it counts at least the uptime. A step forward can be time during which the device was off or its virtual machine
+//! paused, so it counts too. The exception is one that undoes a step back. The servers' time corrects what remains.
 
+use qpost_runtime::BootTime;
 use serde::{Deserialize, Serialize};
 
 /// A smaller difference between two clocks is jitter.
 pub(super) const MIN_ERROR_MILLIS: u64 = 2000;
-/// The interval at which the clock is stored. A step back can hide the time since then.
+/// The interval at which the clock is stored. A step back can hide the time since then, if a boot follows.
 const STORE_INTERVAL_MILLIS: u64 = 60_000;
 
 /// One reading of the timers' clock.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct TimerClock {
     local_unix_millis: u64,
+    /// The fields of the [`BootTime`].
+    boot_time: Option<(u128, u64)>,
     /// It equals the corrected time unless the device's clock has been set.
     pub timer_millis: u64,
     /// The `timer_millis` of the latest synchronization, or of the first uncorrected step back since. A timer that started later
@@ -31,17 +34,39 @@ pub(super) struct TimerShift {
 
 impl TimerClock {
     pub fn new(local_unix_millis: u64, unix_millis: u64) -> Self {
-        Self { local_unix_millis, timer_millis: unix_millis, unverified_millis: unix_millis, has_stepped_back: false }
+        Self {
+            local_unix_millis,
+            boot_time: None,
+            timer_millis: unix_millis,
+            unverified_millis: unix_millis,
+            has_stepped_back: false,
+        }
     }
 
-    /// Returns the reading at `local_unix_millis`, and the shift that keeps a correction from shortening timers.
-    pub fn advance_to(self, local_unix_millis: u64) -> (Self, Option<TimerShift>) {
+    /// Returns the reading at `local_unix_millis` and `boot_time`, and the shift that keeps a correction from shortening timers.
+    pub fn advance_to(self, local_unix_millis: u64, boot_time: Option<BootTime>) -> (Self, Option<TimerShift>) {
+        let boot_time = boot_time.map(|time| (time.boot_id, time.uptime_millis));
+        let times_of_one_boot = boot_time.zip(self.boot_time).filter(|(new, old)| new.0 == old.0);
+        let Some(elapsed_millis) = times_of_one_boot.and_then(|(new, old)| new.1.checked_sub(old.1)) else {
+            return Self { boot_time, ..self }.follow_local_clock(local_unix_millis);
+        };
+        let (expected_millis, timer_millis) =
+            (self.local_unix_millis + elapsed_millis, self.timer_millis + elapsed_millis);
+        if local_unix_millis.abs_diff(expected_millis) < MIN_ERROR_MILLIS {
+            return (Self { local_unix_millis, boot_time, timer_millis, ..self }, None);
+        }
+        Self { local_unix_millis: expected_millis, boot_time, timer_millis, ..self }
+            .follow_local_clock(local_unix_millis)
+    }
+
+    /// Like [`Self::advance_to`], for a change of the device's clock that the uptime does not explain.
+    fn follow_local_clock(self, local_unix_millis: u64) -> (Self, Option<TimerShift>) {
         let lag_millis = self.timer_millis.saturating_sub(self.local_unix_millis);
         let Some(elapsed_millis) = local_unix_millis.checked_sub(self.local_unix_millis) else {
             let timer_millis = self.timer_millis + 1;
             let is_uncorrected = self.has_stepped_back && lag_millis >= MIN_ERROR_MILLIS;
             let unverified_millis = if is_uncorrected { self.unverified_millis } else { timer_millis };
-            return (Self { local_unix_millis, timer_millis, unverified_millis, has_stepped_back: true }, None);
+            return (Self { local_unix_millis, timer_millis, unverified_millis, has_stepped_back: true, ..self }, None);
         };
         if lag_millis < MIN_ERROR_MILLIS || elapsed_millis < lag_millis - lag_millis / 8 {
             return (Self { local_unix_millis, timer_millis: self.timer_millis + elapsed_millis, ..self }, None);
@@ -65,9 +90,9 @@ impl TimerClock {
         (clock, Some(TimerShift { first_start_millis, shift_millis }))
     }
 
-    /// Returns whether the reading at `local_unix_millis` must be stored instead of this one.
-    pub fn is_stale(self, local_unix_millis: u64) -> bool {
+    /// Returns whether the reading at `local_unix_millis` and `boot_time` must be stored instead of this one.
+    pub fn is_stale(self, local_unix_millis: u64, boot_time: Option<BootTime>) -> bool {
         !(self.local_unix_millis..self.local_unix_millis + STORE_INTERVAL_MILLIS).contains(&local_unix_millis)
-            || self.advance_to(local_unix_millis).1.is_some()
+            || self.advance_to(local_unix_millis, boot_time).1.is_some()
     }
 }

@@ -3,12 +3,11 @@
 //! A timer starts once a sent message is delivered, or a received one has been shown with its file. No message thus disappears
 //! before it has had its effect. Timers count the time of the [`TimerClock`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use qpost_messaging::UnreadCells;
-use qpost_messaging::conversation::push_bounded;
 use qpost_messaging::messages::TimerSetting;
 use qpost_protocol::ClientId;
+use qpost_protocol::Round;
 use qpost_protocol::contact::{Contact, compute_name_key};
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +26,6 @@ const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
 /// By peer, from a change of its setting that no message has caused, until a message has that setting.
 const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
 const TIMER_CLOCK: Table<TimerClock> = Table::with_version(222, 1);
-/// By peer: the settings that are older than the current one, in the order in which this client learned of them.
-const PAST_SETTINGS: Table<Vec<TimerSetting>> = Table::with_version(224, 1);
-/// By outbox identifier: the peer, position and identifier of each message that was written under a setting that this client
-/// has learned since. An unread cell of the peer can still show that another setting had replaced that one.
-const PENDING_TIMERS: Table<(ClientId, u64, u64)> = Table::with_version(225, 1);
-const MAX_PAST_SETTINGS: usize = 16;
 /// The corrected time counts as the servers' if their status differs by at most this.
 const MAX_STATUS_AGE_MILLIS: u64 = 5000;
 
@@ -65,31 +58,21 @@ impl<Raw: Readable> Records<Raw> {
         if crate::is_group_id(contact.id) || self.find_contact(contact.id)?.is_some() {
             return self.get_timer_setting(contact.id);
         }
-        let (mut setting, name_key) = (TimerSetting::default(), compute_name_key(&contact.name));
+        self.find_inherited_setting(contact).map(|inherited| inherited.map(|(_, setting)| setting).unwrap_or_default())
+    }
+
+    /// Returns the earlier device with the name of `contact` that has the latest setting, and that setting.
+    fn find_inherited_setting(&self, contact: &Contact) -> Result<Option<(ClientId, TimerSetting)>> {
+        let (mut latest, name_key) = (None::<(_, TimerSetting)>, compute_name_key(&contact.name));
         for id in self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32)) {
             if !crate::is_group_id(id)
                 && self.find_contact(id)?.is_some_and(|other| compute_name_key(&other.name) == name_key)
             {
-                setting = setting.merge_setting(self.get_timer_setting(id)?);
+                let setting = self.get_timer_setting(id)?;
+                latest = latest.filter(|(_, other)| other.merge_setting(setting) != setting).or(Some((id, setting)));
             }
         }
-        Ok(setting)
-    }
-
-    /// Returns the setting that the conversation with `peer` had at `written_unix_millis`, if it is shorter than that of the
-    /// message `reference`. Its writer had then not learned of it.
-    fn find_missed_setting(
-        &self,
-        peer: ClientId,
-        reference: MessageReference,
-        written_unix_millis: u64,
-    ) -> Result<Option<TimerSetting>> {
-        let own_setting = self.get(TIMERS, reference.get_key())?.map(|timer| timer.setting).unwrap_or_default();
-        let past_settings = self.get(PAST_SETTINGS, (peer.0.into(), 0, 0))?.into_iter().flatten();
-        let settings = past_settings.chain([self.get_timer_setting(peer)?]);
-        let setting =
-            settings.filter(|setting| setting.precedes_time(written_unix_millis)).reduce(TimerSetting::merge_setting);
-        Ok(setting.filter(|setting| setting.shortens_lifetime(own_setting)))
+        Ok(latest)
     }
 
     /// Refuses a text for `recipients` if a copy would outlast another, or the source that disappears after `source_seconds`.
@@ -109,19 +92,26 @@ impl<Raw: Readable> Records<Raw> {
     /// Returns the current reading of the timers' clock, and the shift that storing it requires.
     fn read_timer_clock(&self) -> Result<(TimerClock, Option<TimerShift>)> {
         let initial_clock = TimerClock::new(self.local_unix_millis, self.unix_millis);
-        Ok(self.get(TIMER_CLOCK, SINGLE_KEY)?.unwrap_or(initial_clock).advance_to(self.local_unix_millis))
+        Ok(self
+            .get(TIMER_CLOCK, SINGLE_KEY)?
+            .unwrap_or(initial_clock)
+            .advance_to(self.local_unix_millis, self.boot_time))
     }
 
     fn is_timer_clock_stale(&self) -> Result<bool> {
-        Ok(self.get(TIMER_CLOCK, SINGLE_KEY)?.is_none_or(|clock| clock.is_stale(self.local_unix_millis)))
+        Ok(self
+            .get(TIMER_CLOCK, SINGLE_KEY)?
+            .is_none_or(|clock| clock.is_stale(self.local_unix_millis, self.boot_time)))
+    }
+
+    /// Returns the setting of a message. A sent one carries it.
+    pub(super) fn get_message_setting(&self, reference: MessageReference) -> Result<TimerSetting> {
+        Ok(self.get(TIMERS, reference.get_key())?.map(|timer| timer.setting).unwrap_or_default())
     }
 
     /// Returns the setting that sent message `outbox_id` carries.
     pub(super) fn get_sent_setting(&self, outbox_id: u64) -> Result<TimerSetting> {
-        Ok(self
-            .get(TIMERS, MessageReference::Outbox(outbox_id).get_key())?
-            .map(|timer| timer.setting)
-            .unwrap_or_default())
+        self.get_message_setting(MessageReference::Outbox(outbox_id))
     }
 
     pub(super) fn find_message_timer(&self, reference: MessageReference) -> Result<Option<MessageTimer>> {
@@ -202,26 +192,25 @@ impl Transaction<'_> {
 
     fn store_unmarked_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
-        self.record_setting(peer, setting).map(drop)
+        self.record_setting(peer, setting)
     }
 
-    /// Adds `setting` to those of the conversation with `peer`, of which the latest is current. Returns whether it is new.
-    fn record_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<bool> {
-        let (key, old_setting) = ((peer.0.into(), 0, 0), self.get_timer_setting(peer)?);
-        let mut past_settings = self.get(PAST_SETTINGS, key)?.unwrap_or_default();
-        if setting == old_setting || past_settings.contains(&setting) {
-            return Ok(false);
+    /// Adds `setting` to those of the conversation with `peer`, of which the latest is current.
+    fn record_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        let old_setting = self.get_timer_setting(peer)?;
+        self.add_to_setting_history(peer, setting)?;
+        match old_setting.merge_setting(setting) {
+            new_setting if new_setting == old_setting => Ok(()),
+            new_setting => self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &new_setting),
         }
-        let new_setting = old_setting.merge_setting(setting);
-        push_bounded(&mut past_settings, if new_setting == setting { old_setting } else { setting }, MAX_PAST_SETTINGS);
-        self.insert(PAST_SETTINGS, key, &past_settings)?;
-        self.insert(TIMER_SETTINGS, key, &new_setting).map(|()| true)
     }
 
     /// Gives the new `contact` the result of [`Self::get_contact_setting`].
     pub(super) fn inherit_timer_setting(&mut self, contact: &Contact) -> Result<()> {
-        let setting = self.get_contact_setting(contact)?;
-        if setting.lifetime_seconds.is_some() { self.store_unmarked_setting(contact.id, setting) } else { Ok(()) }
+        let inherited = self.find_inherited_setting(contact)?.filter(|(_, setting)| setting.lifetime_seconds.is_some());
+        let Some((earlier_id, setting)) = inherited else { return Ok(()) };
+        self.copy_setting_history(earlier_id, contact.id)?;
+        self.store_unmarked_setting(contact.id, setting)
     }
 
     /// Adopts a `setting` that `peer`, or the owner of that group, has stated without a message, if it is shorter. This client may
@@ -231,19 +220,20 @@ impl Transaction<'_> {
         if !setting.shortens_lifetime(self.get_timer_setting(peer)?) {
             return Ok(());
         }
-        self.store_unmarked_setting(peer, setting)?;
-        self.schedule_missed_timers(peer)
+        self.store_unmarked_setting(peer, setting)
     }
 
-    /// Gives the message at `position` the result of [`Self::find_missed_setting`].
-    pub(super) fn apply_missed_setting(
+    /// Gives the message at `position` the `setting`, if that is later and shorter than its own.
+    pub(super) fn shorten_lifetime(
         &mut self,
         peer: ClientId,
         position: u64,
         reference: MessageReference,
-        written_unix_millis: u64,
+        setting: TimerSetting,
     ) -> Result<()> {
-        let Some(setting) = self.find_missed_setting(peer, reference, written_unix_millis)? else { return Ok(()) };
+        if !setting.shortens_lifetime(self.get_message_setting(reference)?) {
+            return Ok(());
+        }
         self.remove_timer(reference)?;
         let is_exposed_to_backup = self.has_backup_secret()?;
         let timer =
@@ -251,49 +241,15 @@ impl Transaction<'_> {
         self.store_timer(reference, &timer)
     }
 
-    /// Adds the messages to `peer` that have missed a setting and lack a receipt to [`PENDING_TIMERS`]. The peer chooses the time
-    /// of its setting, so that must not reach the rest of the history.
-    fn schedule_missed_timers(&mut self, peer: ClientId) -> Result<()> {
-        if self.find_contact(peer)?.is_none() {
-            return Ok(());
-        }
-        let messages = self.load_complete_peer(peer)?.conversation.outgoing.list_progress();
-        let ids = BTreeSet::from_iter(messages.into_iter().filter_map(|message| message.outbox_id));
-        for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
-            let Some(id) = entry.get_outbox_id().filter(|id| ids.contains(id)) else { continue };
-            let written_unix_millis = self.get_outbox_record(id)?.queued_unix_millis;
-            if self.find_missed_setting(peer, entry.reference, written_unix_millis)?.is_some() {
-                self.insert(PENDING_TIMERS, (id, 0, 0), &(peer, entry.position, id))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Applies [`Self::apply_missed_setting`] to each of [`PENDING_TIMERS`] that has its receipt, or whose peer has no unread cell.
-    pub(super) fn apply_pending_timers(&mut self, unread_cells: &impl UnreadCells) -> Result<()> {
-        for (peer, position, id) in self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)? {
-            let entry = self.list_last_entries(peer, position..position + 1, 1)?.pop();
-            if let Some(entry) = entry.filter(|entry| entry.get_outbox_id() == Some(id)) {
-                let record = self.get_outbox_record(id)?;
-                if record.state != MessageState::Read && unread_cells.get_watermark(peer).lowest_pending_row.is_some() {
-                    continue;
-                }
-                self.apply_missed_setting(peer, position, entry.reference, record.queued_unix_millis)?;
-                self.start_sent_timer(id, record.state)?;
-            }
-            self.remove(PENDING_TIMERS, (id, 0, 0))?;
-        }
-        Ok(())
-    }
-
     /// Gives the new message of `writer` at `position` its timer, and adopts the setting that it carries if that is later. In a
-    /// group, only the owner's setting is adopted.
+    /// group, only the owner's setting is adopted. A received message has a `first_round`.
     pub(super) fn record_timer(
         &mut self,
         (peer, writer): (ClientId, ClientId),
         position: u64,
         reference: MessageReference,
         carried_setting: TimerSetting,
+        first_round: Option<Round>,
     ) -> Result<()> {
         let old_setting = self.get_timer_setting(peer)?;
         let carried_setting = match reference {
@@ -304,8 +260,9 @@ impl Transaction<'_> {
             return Ok(());
         }
         let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
-        if is_adopted && self.record_setting(peer, carried_setting)? && carried_setting.lifetime_seconds.is_some() {
-            self.schedule_missed_timers(peer)?;
+        if is_adopted {
+            self.record_setting(peer, carried_setting)?;
+            first_round.map_or(Ok(()), |round| self.record_setting_round(peer, carried_setting, round))?;
         }
         let new_setting = self.get_timer_setting(peer)?;
         let is_recovered =
@@ -325,11 +282,12 @@ impl Transaction<'_> {
         self.insert(TIMERS, reference.get_key(), &timer)
     }
 
-    /// Applies [`Self::apply_missed_setting`] to the released message `outbox_id` to `peer`, which counts as written now.
+    /// Applies the current setting to the released message `outbox_id` to `peer`, which counts as written now.
     pub(super) fn update_sent_setting(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
         let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?.into_iter();
         let entry = entries.find(|entry| entry.get_outbox_id() == Some(outbox_id));
-        entry.map_or(Ok(()), |entry| self.apply_missed_setting(peer, entry.position, entry.reference, u64::MAX))
+        let setting = self.get_timer_setting(peer)?;
+        entry.map_or(Ok(()), |entry| self.shorten_lifetime(peer, entry.position, entry.reference, setting))
     }
 
     /// Starts the timer of sent message `outbox_id` if it has been delivered in `state`.

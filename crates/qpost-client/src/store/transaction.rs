@@ -8,7 +8,7 @@ use qpost_keystore::Identity;
 use qpost_messaging::conversation::BackupKeyList;
 use qpost_protocol::ClientId;
 use qpost_rounds::{NetworkClock, Rounds};
-use qpost_runtime::{Environment, has_file};
+use qpost_runtime::{BootTime, Environment, has_file};
 use qpost_store::{EncryptedStore, RawRecord, ReadOnly, StoreError, Tables, Writable, encode_value};
 use rand::RngExt;
 use serde::Serialize;
@@ -29,6 +29,7 @@ pub struct Records<Raw> {
     pub(super) unix_millis: u64,
     /// The same by the device's clock.
     pub(super) local_unix_millis: u64,
+    pub(super) boot_time: Option<BootTime>,
     pub(super) run_id: u64,
     /// The first is the identifier of the client.
     pub(super) mailbox_ids: Arc<[ClientId]>,
@@ -46,6 +47,7 @@ impl<Raw: Readable> Records<Raw> {
             tables,
             unix_millis: store.clock.get_corrected_clock().get_unix_millis(),
             local_unix_millis: store.clock.local.get_unix_millis(),
+            boot_time: store.clock.local.get_boot_time(),
             run_id: store.run_id,
             mailbox_ids: store.mailbox_ids.clone(),
             backup_keys: BackupKeyList::default(),

@@ -37,7 +37,7 @@ pub use outgoing::{CancelScope, Cancellation, IdleMessage, IdleScope, Outgoing, 
 pub use payload::{CHUNK_BYTES, MAX_NOTICE_BYTES, MAX_PAYLOAD_BYTES, Payload};
 pub use resend_timeouts::ResendTimeouts;
 pub use sealing::{EncapsulatedKey, SealedMessage, Sealing};
-pub use timer::{MIN_LIFETIME_SECONDS, TimerSetting};
+pub use timer::{MIN_LIFETIME_SECONDS, RoundTimes, SettingHistory, TimerSetting};
 pub use transmission::Transmission;
 pub use unconfirmed::{Transition, TransitionKind};
 

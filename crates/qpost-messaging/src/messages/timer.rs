@@ -1,5 +1,6 @@
 //! The time after which the messages of a conversation disappear, on which both ends agree without an exchange.
 
+use qpost_protocol::Round;
 use serde::{Deserialize, Serialize};
 
 /// The shortest lifetime. A peer's shorter one is raised to it.
@@ -7,6 +8,7 @@ pub const MIN_LIFETIME_SECONDS: u32 = 10;
 /// The highest version of a peer's setting, which leaves room for its successors. It does not depend on a clock, so both ends
 /// compare the same versions.
 const MAX_PEER_VERSION: u64 = u64::MAX / 2;
+const MAX_HISTORY_LENGTH: usize = 17;
 
 /// The setting of a conversation. Once it has been changed, each message carries its sender's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +43,90 @@ impl TimerSetting {
         self.version >= other.version && self.get_lifetime_rank() < other.get_lifetime_rank()
     }
 
-    /// Returns whether it was set before `unix_millis`.
-    pub fn precedes_time(self, unix_millis: u64) -> bool {
-        self.version < unix_millis / 1000
+    /// Returns the end of the second in which it was set, by the clock of its setter.
+    fn get_stated_millis(self) -> u64 {
+        self.version.saturating_add(1).saturating_mul(1000)
     }
 
     fn get_lifetime_rank(self) -> u64 {
         self.lifetime_seconds.map_or(u64::MAX, u64::from)
+    }
+}
+
+/// The servers' times of the rounds. A device's clock can be wrong while it is offline, but not the round in which a cell has left.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RoundTimes {
+    /// The start of round 0.
+    pub start_unix_millis: u64,
+    /// The length of a round.
+    pub round_millis: u64,
+}
+
+impl RoundTimes {
+    fn get_start_millis(self, round: Round) -> u64 {
+        self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis))
+    }
+
+    /// Returns `stated_unix_millis`, at which a message was written, unless that follows the `first_round` in which it has left.
+    pub fn bound_written_time(self, stated_unix_millis: u64, first_round: Round) -> u64 {
+        let is_possible = stated_unix_millis < self.get_start_millis(first_round.saturating_add(1));
+        if is_possible { stated_unix_millis } else { self.get_start_millis(first_round) }
+    }
+
+    /// Returns the start of a setting that has left in `round`: its stated time if that is in this round or the previous one, and
+    /// otherwise the end of the round.
+    fn bound_setting_start(self, stated_unix_millis: u64, round: Round) -> u64 {
+        let end_millis = self.get_start_millis(round.saturating_add(1));
+        let is_confirmed = (self.get_start_millis(round.saturating_sub(1))..end_millis).contains(&stated_unix_millis);
+        if is_confirmed { stated_unix_millis } else { end_millis }
+    }
+}
+
+/// The latest settings of a conversation, oldest first. Each has the time from which it was certainly set, once a round shows that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SettingHistory(Vec<(TimerSetting, Option<u64>)>);
+
+impl SettingHistory {
+    /// Returns the history of a conversation that has always had `setting` since its stated time.
+    pub fn from_setting(setting: TimerSetting) -> Self {
+        Self(vec![(setting, Some(setting.get_stated_millis()))])
+    }
+
+    /// Adds `setting` without a start, unless it is known. Returns whether it is new.
+    pub fn add_setting(&mut self, setting: TimerSetting) -> bool {
+        let index = self.0.partition_point(|&(other, _)| other.merge_setting(setting) == setting);
+        let is_new = self.0.iter().all(|&(other, _)| other != setting);
+        if is_new {
+            self.0.insert(index, (setting, None));
+            self.0.drain(..self.0.len().saturating_sub(MAX_HISTORY_LENGTH));
+        }
+        is_new
+    }
+
+    /// Returns the settings that have no start.
+    pub fn list_undated_settings(&self) -> Vec<TimerSetting> {
+        self.0.iter().filter(|(_, start)| start.is_none()).map(|&(setting, _)| setting).collect()
+    }
+
+    /// Records that an online client had `setting` in `round`. Returns whether that has lowered its start.
+    pub fn record_round(&mut self, setting: TimerSetting, round: Round, times: Option<RoundTimes>) -> bool {
+        let stated_millis = setting.get_stated_millis();
+        let new_start = times.map_or(stated_millis, |times| times.bound_setting_start(stated_millis, round));
+        let mut entries = self.0.iter_mut().filter(|(other, _)| *other == setting);
+        let entry = entries.find(|(_, start)| start.is_none_or(|start| new_start < start));
+        entry.map(|(_, start)| *start = Some(new_start)).is_some()
+    }
+
+    /// Returns the setting with the longest lifetime among those that the conversation can have had at `unix_millis`. One is certain
+    /// after both its start and its stated time, because a fast clock can also have dated its setter's earlier messages.
+    pub fn find_longest_setting(&self, unix_millis: u64) -> Option<TimerSetting> {
+        let compare_times = |&(setting, start): &(TimerSetting, Option<u64>)| {
+            [setting.get_stated_millis(), start.unwrap_or(u64::MAX)].map(|millis| millis <= unix_millis)
+        };
+        let index = self.0.iter().rposition(|entry| compare_times(entry) == [true; 2])?;
+        let entries = self.0[index..].iter().filter(|entry| compare_times(entry).contains(&true));
+        let settings = entries.map(|&(setting, _)| setting);
+        settings.max_by_key(|setting| setting.get_lifetime_rank())
     }
 }
 

@@ -1,5 +1,7 @@
 //! When the timers of disappearing messages start and end, and which messages get one.
 
+use qpost_protocol::parameters::Parameters;
+
 use super::erasure::create_timed_pair;
 use super::file_transfers::{create_random_bytes, transfer_cells};
 use super::ratchets::{create_answered_pair, restore_after_minutes};
@@ -96,7 +98,7 @@ fn second_step_back_shortens_no_timer_that_started_after_the_first() {
     assert_eq!(counts.map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 1, 1, 0]);
 }
 
-/// Its readings equal those of a correction after 3 minutes, which must not end the timer.
+/// After a reboot, its readings equal those of a correction after 3 minutes, which must not end the timer.
 #[test]
 #[should_panic(expected = "S544")]
 fn stopped_client_with_a_slow_clock_erases_a_due_message() {
@@ -104,6 +106,37 @@ fn stopped_client_with_a_slow_clock_erases_a_due_message() {
     bob.synchronize_at([-58, 0]);
     bob.update_at([-58, 0], |records| records.start_shown_timer(1, false));
     assert_eq!(bob.count_inbox_at([3, 61]), 0, "S544: the message outlasts its expiry");
+}
+
+/// Returns the number of messages at the last of `readings`, each the minutes of the device's clock and of its uptime. The timer
+/// starts in minute 0, while that clock is 58 minutes slow.
+fn count_inbox_within_one_boot(readings: &[(i64, u64)]) -> usize {
+    let bob = create_recipient();
+    let update_at = |(local_minutes, uptime_minutes): (i64, u64), function: fn(&mut Transaction) -> Result<()>| {
+        bob.update_at([local_minutes, local_minutes + 58], |records| {
+            records.boot_time = Some(qpost_runtime::BootTime { boot_id: 1, uptime_millis: 60_000 * uptime_minutes });
+            function(records)
+        })
+    };
+    update_at((-58, 0), |records| records.synchronize_timer_clock(records.unix_millis));
+    update_at((-58, 0), |records| records.start_shown_timer(1, false));
+    for &reading in readings {
+        update_at(reading, |records| if records.has_due_timer()? { records.erase_expired_messages() } else { Ok(()) });
+    }
+    bob.list_texts().len()
+}
+
+#[test]
+fn timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back() {
+    for error_minutes in [-58, 0, -DAY_MINUTES] {
+        for first_minute in [3, 55] {
+            let counts = [59, 61].map(|last_minute| {
+                let readings = [first_minute, last_minute].map(|minute| (minute + error_minutes, minute as u64));
+                count_inbox_within_one_boot(&readings)
+            });
+            assert_eq!(counts, [1, 0], "S544: error_minutes is {error_minutes} from minute {first_minute} on");
+        }
+    }
 }
 
 #[test]
@@ -237,9 +270,78 @@ fn change_under_a_slow_clock_reaches_no_text_from_before_its_client_was_last_onl
 }
 
 #[test]
-#[should_panic(expected = "L542")]
 fn change_under_a_slow_clock_gives_no_earlier_text_a_timer() {
     assert_eq!(find_lifetime_after_backdated_change(-1), None, "L542: a text from before the change has a timer");
+}
+
+/// Returns two clients without a lifetime, for which round 100 + n starts n minutes from now.
+fn create_online_pair() -> (Party, Party) {
+    let (alice, bob) = create_answered_pair();
+    exchange_cells(&alice, &bob, 1..2);
+    let start_unix_millis = Clock::from_system().get_unix_millis() - 100 * 60_000;
+    let parameters = Parameters::derive_defaults(10, 10, std::time::Duration::from_secs(60), start_unix_millis);
+    for party in [&alice, &bob] {
+        party.update(|records| records.record_round_times(&parameters));
+    }
+    (alice, bob)
+}
+
+/// Returns the lifetimes of a text at its recipient and its writer, who has fetched none of the recipient's `changes`. Each of
+/// those and the `text` have the minute that their device's clock states, and the minute in which they leave.
+fn find_lifetimes_under_wrong_clocks(changes: &[(Option<u32>, [i64; 2])], text: [i64; 2]) -> [Option<u32>; 2] {
+    let (alice, bob) = create_online_pair();
+    let send_message = |from: &Party, to: &Party, lifetime: Option<Option<u32>>, [stated_minute, minute]: [i64; 2]| {
+        from.update_at([stated_minute; 2], |records| {
+            lifetime.map_or(Ok(()), |seconds| records.change_timer_setting(to.contact.id, seconds))?;
+            records.queue_message(to.contact.clone(), "text".into(), &CompressedContent::from_text("text")).map(drop)
+        });
+        from.submit_cell((100 + minute) as Round, DELIVERED).unwrap()
+    };
+    let notices = changes.iter().map(|&(lifetime, minutes)| send_message(&alice, &bob, Some(lifetime), minutes));
+    let (notices, cell) = (Vec::from_iter(notices), send_message(&bob, &alice, None, text));
+    alice.receive_cell(&bob, &cell, None);
+    for (index, notice) in notices.iter().enumerate() {
+        bob.receive_cell(&alice, notice, notices.get(index + 1).map(|next| next.0));
+    }
+    [alice.list_lifetimes(&bob)[1 + changes.len()], bob.list_lifetimes(&alice)[1]]
+}
+
+#[test]
+fn wrong_clock_at_either_end_gives_no_earlier_text_a_timer() {
+    for (change, text) in [([-50, 10], [5, 5]), ([-50, 10], [5, 20]), ([10, 10], [55, 5]), ([-50, 10], [55, 5])] {
+        let lifetimes = find_lifetimes_under_wrong_clocks(&[(Some(60), change)], text);
+        assert_eq!(lifetimes, [None; 2], "L542: change is {change:?}, text is {text:?}");
+    }
+}
+
+#[test]
+fn text_after_the_round_of_a_change_has_its_lifetime_despite_a_wrong_clock() {
+    for (change, text) in [([-50, 10], [12, 20]), ([9, 10], [10, 10]), ([10, 10], [55, 12])] {
+        let lifetimes = find_lifetimes_under_wrong_clocks(&[(Some(60), change)], text);
+        assert_eq!(lifetimes, [Some(60); 2], "change is {change:?}, text is {text:?}");
+    }
+}
+
+#[test]
+fn change_under_a_fast_clock_gives_no_earlier_text_of_its_setter_a_timer() {
+    let (alice, bob) = create_online_pair();
+    let text = create_random_text(0, 12_000);
+    alice.update_at([50; 2], |records| {
+        records.queue_message(bob.contact.clone(), text.clone(), &CompressedContent::from_text(&text)).map(drop)
+    });
+    alice.update_at([51; 2], |records| records.change_timer_setting(bob.contact.id, Some(60)));
+    exchange_cells(&alice, &bob, 100..120);
+    assert_eq!([alice.list_lifetimes(&bob), bob.list_lifetimes(&alice)], [[None; 2]; 2]);
+}
+
+#[test]
+fn text_between_an_offline_change_and_its_round_has_the_longer_lifetime() {
+    for (second_lifetime, expected) in [(None, None), (Some(3600), Some(3600)), (Some(60), Some(120))] {
+        let changes = [(Some(120), [0, 0]), (second_lifetime, [5, 20])];
+        assert_eq!(find_lifetimes_under_wrong_clocks(&changes, [10, 10]), [expected; 2]);
+    }
+    let changes = [(Some(120), [0, 0]), (None, [50, 5])];
+    assert_eq!(find_lifetimes_under_wrong_clocks(&changes, [10, 10]), [None; 2]);
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub struct ShownMessage {
     pub sent_unix_millis: u64,
     /// The round in which its header was submitted.
     pub submission_round: Round,
+    /// The round in which its header first left.
+    pub first_round: Round,
     /// The number of unavailable messages directly before it.
     pub missing_count: u64,
 }
@@ -181,7 +183,8 @@ impl Incoming {
             let missing_count =
                 if is_in_order { std::mem::take(&mut self.position.unreported_missing_count) } else { 0 };
             let (sent_unix_millis, submission_round) = (header.sent_unix_millis, message.header.round.min(round));
-            messages.push(ShownMessage { chunks, sent_unix_millis, submission_round, missing_count });
+            let first_round = header.first_round.min(message.header.round);
+            messages.push(ShownMessage { chunks, sent_unix_millis, submission_round, first_round, missing_count });
             actions.push(Action::RecordHistory(id, HistoryEntry::Shown));
             receipts.queue_receipt(Receipt { id, follows_gap }, round);
         }

@@ -43,6 +43,8 @@ pub struct Progress {
     pub was_saved: bool,
     /// Whether its header may have left, so that the recipient can show it.
     pub may_arrive: bool,
+    /// The round in which its header first left this device.
+    pub first_round: Option<Round>,
     /// Whether its resends back off until the peer answers.
     pub is_suspended: bool,
     /// What its cancellation requires.
@@ -144,6 +146,7 @@ impl Outgoing {
             is_saved: message.reported_stage >= Stage::Saved,
             was_saved: message.was_saved,
             may_arrive: !matches!(message.header, HeaderState::Unsent { .. }),
+            first_round: if let HeaderState::Sent(header) = &message.header { Some(header.first_round) } else { None },
             is_suspended: message.is_suspended(),
             cancel_scope,
         };

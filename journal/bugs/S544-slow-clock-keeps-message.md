@@ -1,0 +1,18 @@
+# A slow clock kept a due message
+
+**Found.** A model that tested the fix of L451 saw a stopped client, whose clock was constantly 40 s slow, list a message 29 s after
+its expiry.
+
+**Cause.** A pause of about the clock's lag looked like a correction of that clock, which must shorten no timer.
+
+**Fix.** Within one boot, timers count the uptime, which Linux continues during a suspension. Only the rest of the device clock's
+change can be a correction. A step back therefore no longer hides the time since the last write either.
+
+**Test.** `timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back`.
+
+**Open across a reboot, and on other systems than Linux.** Take a clock that is 58 minutes slow, and a timer of 60 minutes. The device
+is off for 61 minutes, or for 3 minutes during which the clock is corrected. The store, the clock and the uptime are then equal in both
+cases, so no offline client can erase the message in only the first. Keeping it is late by at most the lag, until the client is
+online. `stopped_client_with_a_slow_clock_erases_a_due_message` is expected to fail.
+
+**Rejected.** Ignoring a step forward within a boot: a paused virtual machine has no other sign of the pause, and would keep its messages.
