@@ -50,10 +50,11 @@ pub fn init_protected_client(
     invitation: &Invitation<ClientId>,
     choose_passphrase: impl FnOnce() -> Result<Option<Passphrase>, KeystoreError>,
 ) -> Result<ClientAdmission> {
-    refuse_existing_client(environment)?;
-    if has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
-        return Err(ClientError::AlreadyInitialized);
-    }
+    let refuse_used_directory = || match has_file(&*environment.disk, RESTORE_MARKER_FILE)? {
+        true => Err(ClientError::AlreadyInitialized),
+        false => refuse_existing_client(environment),
+    };
+    refuse_used_directory()?;
     let network = invitation.network;
     let mut rng = environment.entropy.create_rng();
     let seed = IdentitySeed(Secret::generate(&mut rng));
@@ -71,9 +72,33 @@ pub fn init_protected_client(
     }
     let identity = Identity::new(invitation, seed, Secret::generate(&mut rng), admission, extra_admissions);
     let passphrase = choose_passphrase()?;
+    // Another process may have created a client during the prompt.
+    refuse_used_directory()?;
     environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
     let marker = environment.disk.open_file(NEW_CLIENT_FILE)?;
     marker.write_at(0, &encode(&marker.get_identity()?)).and_then(|()| marker.sync())?;
     identity.write(environment, passphrase.as_ref())?;
     Ok(identity.admission)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use qpost_runtime::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn client_that_is_created_during_the_prompt_is_kept() {
+        let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+        let (invitation, mut content) = (qpost_fixtures::create_invitation(ClientId(0), "client0".to_owned()), None);
+        let result = init_protected_client(&environment, &invitation, || {
+            init_client(&environment, &invitation).unwrap();
+            content = environment.disk.read_file(IDENTITY_FILE)?;
+            Ok(None)
+        });
+        assert!(environment.disk.read_file(IDENTITY_FILE).unwrap() == content, "L641: the identity is replaced");
+        assert!(matches!(result, Err(ClientError::AlreadyInitialized)));
+    }
 }

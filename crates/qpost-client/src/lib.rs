@@ -30,7 +30,7 @@ pub use backup::{
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};
 pub use copies::{CopyCancellation, MessageCopy};
-pub use creation::{init_client, init_protected_client};
+pub use creation::{init_client, init_protected_client, refuse_existing_client};
 pub use erasure::{Deletion, DeletionOutcome, MessageOutcome, MessageTimer, ShownMessages, describe_seconds};
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};

@@ -3,13 +3,13 @@
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use qpost_client::{
-    Cancellation, Client, ClientStatus, ContactCard, CopyCancellation, Identity, InboxFilter, InboxMessage,
-    KeyApproval, MessageCopy, OutboxMessage, Passphrase, PassphraseSource, SearchResult, check_text_length,
+    Cancellation, Client, ClientStatus, ContactCard, CopyCancellation, InboxFilter, InboxMessage, KeyApproval,
+    KeystoreError, MessageCopy, OutboxMessage, Passphrase, PassphraseSource, SearchResult, check_text_length,
     read_protected_identity,
 };
 use qpost_protocol::ClientId;
@@ -21,7 +21,8 @@ use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, exec
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
-use crate::lock::{ACTIVITY_HEADER, LOCKED_STATUS};
+use crate::lease::{IdentityCache, LeasedIdentity};
+use crate::lock::{ACTIVITY_HEADER, LOCKED_STATUS, LockStatus};
 use crate::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 
 /// The longest wait for the store's lock or the daemon's answer.
@@ -36,7 +37,7 @@ pub struct LocalClient {
     pub(crate) timeout: Duration,
     agent: ureq::Agent,
     passphrase_source: PassphraseSource,
-    identity: OnceLock<Arc<Identity>>,
+    identity: IdentityCache,
     /// Only the first request counts as activity, so that a command that waits does not keep the daemon unlocked.
     has_sent_request: AtomicBool,
 }
@@ -78,7 +79,7 @@ impl LocalClient {
             timeout,
             agent: config.build().into(),
             passphrase_source: Passphrase::refuse_request,
-            identity: OnceLock::new(),
+            identity: IdentityCache::default(),
             has_sent_request: AtomicBool::new(false),
         }
     }
@@ -88,9 +89,13 @@ impl LocalClient {
         Self { passphrase_source, ..self }
     }
 
-    /// Sets the unlocked identity, so that no operation needs the passphrase.
-    pub fn with_identity(self, identity: Identity) -> Self {
-        Self { identity: Arc::new(identity).into(), ..self }
+    /// Returns the keys, for which the first call uses `passphrase_source`. It fails once the client has been locked, stopped or
+    /// wiped since then. Those wait until the result is dropped, so do not keep it during a prompt.
+    pub fn load_identity(
+        &self,
+        passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
+    ) -> Result<Arc<LeasedIdentity>> {
+        self.identity.load_identity(|| LeasedIdentity::unlock(&self.directory, passphrase_source))
     }
 
     /// See [`Client::queue_message`].
@@ -263,7 +268,8 @@ impl LocalClient {
             // It has locked since the user entered the passphrase. Until it has the new key, the old passphrase unlocks it.
             Err(DaemonError::Refused { status: LOCKED_STATUS, .. }) => {
                 self.unlock_client(&passphrase.cloned().map_or_else(|| Passphrase::new("removed"), Ok)?)?;
-                reload_key().and(passphrase.map_or(Ok(()), |_| self.lock_client().map(drop)))
+                reload_key()
+                    .and(passphrase.map_or(Ok(()), |_| self.call_daemon::<LockStatus>("lock", Some(&[])).map(drop)))
             }
             result => result,
         }
@@ -290,16 +296,15 @@ impl LocalClient {
             })
         };
         let (mut store_lock, mut deadline) = (open_lock()?, Instant::now() + ACCESS_TIMEOUT);
-        let identity = loop {
+        let keys = loop {
             if is_acquired(store_lock.try_lock())? {
-                if let Some(identity) = self.identity.get() {
-                    break identity.clone();
+                if let Some(keys) = self.identity.find_identity()? {
+                    break keys;
                 }
                 // A prompt must not block other processes. Closing the file ends its lock.
-                store_lock = open_lock()?;
-                let identity = Identity::unlock(&environment, self.passphrase_source)?;
-                self.identity.get_or_init(|| Arc::new(identity));
-                deadline = Instant::now() + ACCESS_TIMEOUT;
+                drop(store_lock);
+                let _keys = self.load_identity(self.passphrase_source)?;
+                (store_lock, deadline) = (open_lock()?, Instant::now() + ACCESS_TIMEOUT);
                 continue;
             }
             if let Some(endpoint) = self.find_endpoint()?
@@ -312,7 +317,7 @@ impl LocalClient {
             }
             std::thread::sleep(RETRY_DELAY);
         };
-        let client = Client::open_unlocked(environment, identity, Arc::new(()))?;
+        let client = Client::open_unlocked(environment, keys.identity.clone(), Arc::new(()))?;
         let runtime = tokio::runtime::Builder::new_current_thread().build()?;
         Ok(runtime.block_on(execute_command(&client, command))?.into_bytes())
     }

@@ -8,14 +8,14 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use futures::FutureExt;
 use qpost_client::file_names::DOWNLOADED_FILES;
 use qpost_client::{
-    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, KeystoreError, Passphrase, RoundsError, enable_mirrors,
-    enable_reserve, remove_empty_mirrors,
+    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, Passphrase, RoundsError, enable_mirrors, enable_reserve,
+    remove_empty_mirrors,
 };
 use qpost_protocol::keys::Secret;
 use qpost_runtime::{Environment, has_file, platform};
@@ -26,12 +26,13 @@ use crate::api::create_router;
 use crate::erasure::{DaemonControl, ExitRequest};
 use crate::error::{DaemonError, Result};
 use crate::http::serve_connections;
+use crate::lease::{LeasedIdentity, RELEASE_TIMEOUT};
 use crate::lock::DeviceLock;
 use crate::start_requests::wait_for_stop_request;
 use crate::wipe::{check_daemon_directory, erase_directory};
 use crate::{
-    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, has_linked_identity, is_acquired,
-    open_environment, open_identity_environment, open_private_file,
+    API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
+    open_private_file,
 };
 
 /// The time that requests in progress get to finish at shutdown.
@@ -58,8 +59,8 @@ pub struct DaemonOptions {
     pub removes_proxy: bool,
     /// Whether all servers are on this machine, so that a store that may have lost a proxy needs no choice.
     pub is_local_network: bool,
-    /// The result of [`unlock_identity`]. A client without a passphrase does not need it.
-    pub identity: Option<Identity>,
+    /// A client without a passphrase does not need it.
+    pub identity: Option<LeasedIdentity>,
 }
 
 /// Returns `address` if it has the form of [`DaemonOptions::socks5_address`].
@@ -68,27 +69,6 @@ pub fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok());
     is_valid.then(|| address.to_owned()).ok_or("expected HOST:PORT")
-}
-
-/// Decrypts the identity of the client in `directory`. Blocks.
-pub fn unlock_identity(
-    directory: &Path,
-    passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
-) -> Result<Identity> {
-    Ok(Identity::unlock(&open_environment(directory)?, passphrase_source)?)
-}
-
-/// Like [`unlock_identity`], but also pads an encrypted identity that a release up to 0.2.0 wrote.
-pub fn unlock_and_pad_identity(
-    directory: &Path,
-    passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
-) -> Result<Identity> {
-    match open_identity_environment(directory) {
-        Ok(environment) => {
-            Ok(Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, passphrase_source)?)
-        }
-        Err(_) => unlock_identity(directory, passphrase_source),
-    }
 }
 
 /// Records that a run with a proxy has started, so that the next one does not connect directly if this one ends before
@@ -109,18 +89,24 @@ pub async fn run_daemon(
 ) -> Result<()> {
     let DaemonOptions { port, socks5_address, removes_proxy, is_local_network, identity } = options;
     let environment = open_environment(directory)?;
-    let identity = identity.map_or_else(|| Identity::unlock(&environment, Passphrase::refuse_request), Ok)?;
+    let LeasedIdentity { identity, lease } =
+        identity.map_or_else(|| LeasedIdentity::unlock(directory, Passphrase::refuse_request), Ok)?;
     identity.refuse_changed_file(&environment)?;
-    let lock = DeviceLock::new(environment.clock.clone(), Identity::is_encrypted(&environment)?);
+    let lock = DeviceLock::new(directory, environment.clock.clone(), Identity::is_encrypted(&environment)?);
     let _daemon_lock = acquire_daemon_lock(directory).await?;
     // The client can be locked while it waits below. Whoever then replaced the epoch would choose its key holders.
     let read_file = |&name| Some((name, environment.disk.read_file(name).ok()?));
     let downloaded_files = Vec::from_iter(DOWNLOADED_FILES.iter().filter_map(read_file));
+    // The sender of a revocation waits for the lease, and then finds this process as the daemon.
+    if lease.is_revoked() && lock.get_status().has_passphrase {
+        lock.force_lock();
+    }
     // An empty file needs no block. If even that fails, a start that is stopped before it has stored the proxy fails.
     let marker_result =
         socks5_address.as_ref().map_or(Ok(()), |_| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
+    drop(lease);
     let token = hex::encode(Secret::generate(&mut environment.entropy.create_rng()).expose_bytes());
-    let (identity, mut shutdown) = (Arc::new(identity), Box::pin(shutdown));
+    let mut shutdown = Box::pin(shutdown);
     // A failed attempt closes and unlocks the store, so that commands can read it while the disk is full.
     let prepare_client = || async {
         let store_lock = open_private_file(&directory.join(STORE_LOCK_FILE))?;
@@ -199,9 +185,11 @@ pub async fn run_daemon(
     }
     // Closing the store writes to it. An error of the rounds can come from the erased keys.
     drop(client);
-    let (directory_result, report) = (check_daemon_directory(directory), erase_directory(directory));
+    let directory_result = check_daemon_directory(directory);
+    let report = erase_directory(directory, Instant::now() + RELEASE_TIMEOUT);
     directory_result?;
-    report.check_completion()
+    report.check_completion()?;
+    if report.is_still_open { Err(DaemonError::UnreachableDaemon(io::ErrorKind::TimedOut.into())) } else { Ok(()) }
 }
 
 async fn acquire_daemon_lock(directory: &Path) -> Result<File> {
@@ -224,10 +212,12 @@ fn open_client(environment: Environment, identity: Arc<Identity>) -> Result<Clie
 }
 
 /// Locks the client after its idle time, and erases the messages whose timer has ended. It never returns.
-async fn apply_deadlines(client: &Client, lock: &DeviceLock) -> Result<()> {
+async fn apply_deadlines(client: &Client, lock: &Arc<DeviceLock>) -> Result<()> {
     let mut has_failed = false;
     loop {
-        lock.get_status();
+        // A lock writes to the disk, which must not delay the rounds.
+        let lock = lock.clone();
+        client.get_environment().run_blocking(move || lock.get_status()).await;
         let result = client.erase_expired_messages().await;
         if let (Err(error), false) = (&result, has_failed) {
             tracing::warn!("cannot erase the messages that have expired yet: {error}");

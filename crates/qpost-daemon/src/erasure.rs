@@ -153,8 +153,8 @@ impl LocalClient {
         Ok(self.call::<SendResponse>(&route, Some(&body), Command::SetLifetimeSeconds { peer, lifetime_seconds })?.id)
     }
 
-    /// Makes the daemon exit, also one that is still starting.
+    /// Makes the daemon exit, also one that is still starting, and waits until no command has the keys.
     pub fn stop_daemon(&self) -> Result<()> {
-        self.control_daemon::<()>("stop", crate::start_requests::StartRequest::Stop).map(drop)
+        self.control_processes::<()>("stop", crate::start_requests::StartRequest::Stop).map(drop)
     }
 }

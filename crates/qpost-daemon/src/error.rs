@@ -41,6 +41,9 @@ pub enum DaemonError {
     /// The daemon is locked.
     #[error("the client is locked, though it still sends and receives; run `qpost client unlock`")]
     Locked,
+    /// A lock, a stop or a wipe has made this process drop the keys.
+    #[error("the client was locked, stopped or wiped during this command")]
+    RevokedLease,
     /// Nothing could unlock the client, and its files are readable.
     #[error("the client has no passphrase, so a lock would protect nothing; set one with `qpost client passphrase`")]
     NoPassphrase,

@@ -12,6 +12,7 @@ mod files;
 mod groups;
 mod guard;
 mod http;
+mod lease;
 mod lock;
 mod page;
 mod page_session;
@@ -28,14 +29,13 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 pub use access::LocalClient;
-pub use daemon::{
-    DaemonOptions, parse_proxy_address, record_pending_proxy, run_daemon, unlock_and_pad_identity, unlock_identity,
-};
+pub use daemon::{DaemonOptions, parse_proxy_address, record_pending_proxy, run_daemon};
 pub use error::DaemonError;
 use error::Result;
 pub use files::{PreparedFile, prepare_file};
 pub use groups::GroupAction;
 pub use http::serve_connections;
+pub use lease::{KeyLease, LeasedIdentity, protect_memory};
 pub use lock::{LOCKED_STATUS, LockStatus};
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;

@@ -3,6 +3,7 @@
 //! Whoever has the device can also change its files. No decision here therefore trusts one: the state is in memory, and a
 //! passphrase counts only if it decrypts the keys that this process has.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use zeroize::Zeroizing;
 use crate::backups::PassphraseLimiter;
 use crate::command::{Command, execute_command};
 use crate::error::{DaemonError, Result};
+use crate::lease::{protect_memory, revoke_leases};
 use crate::start_requests::StartRequest;
 use crate::{LocalClient, open_environment};
 
@@ -47,28 +49,25 @@ struct LockState {
     status: LockStatus,
     /// The monotonic clock stops during a suspension, and the wall clock can be set back, so both count.
     activity_times: (Instant, u64),
+    /// The number of requests to lock.
+    lock_count: u64,
 }
 
 /// The lock of one daemon.
 pub struct DeviceLock {
+    directory: PathBuf,
     clock: Clock,
     state: Mutex<LockState>,
 }
 
-/// Keeps other processes of the same user, and core dumps, from reading this one's memory and environment.
-fn protect_memory() {
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable) {
-        tracing::warn!("other programs of this user can read the client's memory: {error}");
-    }
-}
-
 impl DeviceLock {
     /// Returns the open lock of a client whose user has just supplied any passphrase.
-    pub fn new(clock: Clock, has_passphrase: bool) -> Arc<Self> {
+    pub fn new(directory: &Path, clock: Clock, has_passphrase: bool) -> Arc<Self> {
         let status = LockStatus { is_locked: false, has_passphrase, idle_seconds: None };
         let lock = Self {
-            state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()) }.into(),
+            directory: directory.to_owned(),
+            state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()), lock_count: 0 }
+                .into(),
             clock,
         };
         lock.set_has_passphrase(has_passphrase);
@@ -89,8 +88,14 @@ impl DeviceLock {
         let idle_time =
             instant.elapsed().max(Duration::from_millis(self.clock.get_unix_millis().saturating_sub(unix_millis)));
         let is_idle = state.status.idle_seconds.is_some_and(|seconds| idle_time >= Duration::from_secs(seconds.into()));
-        state.status.is_locked |= is_idle && state.status.has_passphrase;
-        function(&mut state)
+        let starts_lock = is_idle && state.status.has_passphrase && !state.status.is_locked;
+        state.status.is_locked |= starts_lock;
+        let output = function(&mut state);
+        drop(state);
+        if starts_lock {
+            revoke_leases(&self.directory);
+        }
+        output
     }
 
     /// Applies `function` to the status, restarts the idle time, and returns the result.
@@ -114,9 +119,24 @@ impl DeviceLock {
         self.record_activity(|status| status.has_passphrase = has_passphrase);
     }
 
-    /// Locks, also without a passphrase.
+    /// Locks, also without a passphrase, and makes other processes drop their keys.
     pub fn force_lock(&self) -> LockStatus {
-        self.record_activity(|status| status.is_locked = true)
+        let status = self.update_state(|state| {
+            (state.status.is_locked, state.lock_count) = (true, state.lock_count + 1);
+            state.status
+        });
+        revoke_leases(&self.directory);
+        status
+    }
+
+    /// Unlocks, unless a request to lock has followed the one that `lock_count` counted last.
+    fn open_lock(&self, lock_count: u64) -> Result<LockStatus> {
+        let status = self.update_state(|state| {
+            state.status.is_locked &= state.lock_count != lock_count;
+            state.activity_times = (Instant::now(), self.clock.get_unix_millis());
+            state.status
+        });
+        if status.is_locked { Err(DaemonError::Locked) } else { Ok(status) }
     }
 }
 
@@ -169,11 +189,12 @@ async fn unlock_client(
     Extension(limiter): Extension<PassphraseLimiter>,
     Json(request): Json<UnlockRequest>,
 ) -> Result<Json<LockStatus>> {
+    let lock_count = lock.update_state(|state| state.lock_count);
     let passphrase = limiter.wait_for_check(Some(request.passphrase)).await?;
     client.verify_passphrase(passphrase.ok_or(KeystoreError::WrongPassphrase)?).await?;
     // Another process may have removed the passphrase.
     lock.set_has_passphrase(Identity::is_encrypted(client.get_environment())?);
-    Ok(Json(lock.record_activity(|status| status.is_locked = false)))
+    lock.open_lock(lock_count).map(Json)
 }
 
 /// Stores `idle_seconds` for the next run. A running daemon must adopt it too.
@@ -201,17 +222,19 @@ impl LocalClient {
         self.call_daemon("lock", None)
     }
 
-    /// Locks the daemon, also one that is still starting.
+    /// Locks the daemon, also one that is still starting, and waits until no command has the keys.
     pub fn lock_client(&self) -> Result<LockStatus> {
-        let has_passphrase = || Ok::<_, DaemonError>(Identity::is_encrypted(&open_environment(&self.directory)?)?);
-        match self.call_daemon("lock", Some(&[])) {
-            Err(DaemonError::NotRunning) if !has_passphrase()? => Err(DaemonError::NoPassphrase),
-            Err(error) if error.is_daemon_absent() => {
-                let status = LockStatus { is_locked: true, has_passphrase: true, idle_seconds: None };
-                Ok(self.control_daemon("lock", StartRequest::Lock)?.unwrap_or(status))
-            }
-            result => result,
+        let is_plain = open_environment(&self.directory)
+            .is_ok_and(|environment| matches!(Identity::is_encrypted(&environment), Ok(false)));
+        // Only the API knows whether the daemon has a passphrase, since anybody can replace the file.
+        if is_plain {
+            return match self.call_daemon("lock", Some(&[])) {
+                Err(DaemonError::NotRunning) => Err(DaemonError::NoPassphrase),
+                result => result,
+            };
         }
+        let status = LockStatus { is_locked: true, has_passphrase: true, idle_seconds: None };
+        Ok(self.control_processes("lock", StartRequest::Lock)?.unwrap_or(status))
     }
 
     /// Unlocks the running daemon.
@@ -235,7 +258,9 @@ mod tests {
         let (clock, status) =
             (Clock::from_system(), LockStatus { is_locked: false, has_passphrase, idle_seconds: Some(600) });
         DeviceLock {
-            state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()) }.into(),
+            directory: PathBuf::new(),
+            state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()), lock_count: 0 }
+                .into(),
             clock,
         }
     }

@@ -30,6 +30,7 @@ use zeroize::Zeroizing;
 use crate::daemon::PENDING_PROXY_FILE;
 use crate::error::{DaemonError, Result};
 use crate::guard::require_own_origin;
+use crate::lease::{KeyLease, LeasedIdentity, protect_memory};
 use crate::{API_FILE, DaemonOptions, LocalClient, page, parse_proxy_address, run_daemon, serve_connections};
 
 const NONCE_BYTES: usize = 12;
@@ -120,11 +121,13 @@ fn unlock_client(directory: &Path, parse_invitation: InvitationParser, request: 
         // If this start fails, the next one must not connect directly. `run_daemon` reports a failure of the write.
         let _ = environment.disk.replace_file(PENDING_PROXY_FILE, &[]);
     }
+    let lease = KeyLease::acquire(directory)?;
+    protect_memory();
     if !status.has_identity {
         let invitation = parse_invitation(&request.invitation).map_err(refuse_input)?;
         init_protected_client(&environment, &invitation, || Ok::<_, KeystoreError>(Some(get_passphrase()?)))?;
     }
-    let identity = Some(crate::unlock_and_pad_identity(directory, get_passphrase)?);
+    let identity = Some(LeasedIdentity::unlock_and_pad_with_lease(directory, lease, get_passphrase)?);
     let removes_proxy = matches!(request.proxy, ProxyChoice::Direct);
     Ok(DaemonOptions { socks5_address, removes_proxy, identity, ..DaemonOptions::default() })
 }

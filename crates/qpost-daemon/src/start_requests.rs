@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 
 use crate::error::{DaemonError, Result};
+use crate::lease::{RELEASE_TIMEOUT, revoke_leases, wait_for_release};
 use crate::lock::DeviceLock;
 use crate::{DAEMON_LOCK_FILE, LocalClient, is_acquired, open_private_file};
 
@@ -52,8 +53,25 @@ pub async fn wait_for_stop_request(directory: &Path, lock: &DeviceLock) {
 }
 
 impl LocalClient {
+    /// Like [`Self::control_daemon`], and also makes every other process drop its keys.
+    pub(crate) fn control_processes<T: DeserializeOwned>(
+        &self,
+        route: &str,
+        request: StartRequest,
+    ) -> Result<Option<T>> {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        revoke_leases(&self.directory);
+        let mut result = self.control_daemon(route, request);
+        let release_result = wait_for_release(&self.directory, deadline);
+        // A starting client keeps its lease until it is the daemon.
+        if result.as_ref().is_err_and(DaemonError::is_daemon_absent) {
+            result = self.control_daemon(route, request);
+        }
+        release_result.and(result)
+    }
+
     /// Posts to `route`, or returns `None` once a daemon without an API has confirmed `request`.
-    pub(crate) fn control_daemon<T: DeserializeOwned>(&self, route: &str, request: StartRequest) -> Result<Option<T>> {
+    fn control_daemon<T: DeserializeOwned>(&self, route: &str, request: StartRequest) -> Result<Option<T>> {
         let (path, deadline) = (request.get_path(&self.directory), Instant::now() + self.timeout);
         // No sender removes the file, because another one would take that for a confirmation.
         let mut request_file = None;

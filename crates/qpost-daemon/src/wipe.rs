@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use qpost_client::file_names::{DOWNLOADED_FILES, IDENTITY_LOCK_FILE, KEY_FILES, list_client_files};
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError};
-use qpost_runtime::{DISK_PAGE_BYTES, DirectoryDisk, Disk, platform};
+use qpost_runtime::{DISK_PAGE_BYTES, DirectoryDisk, platform};
 
 use crate::error::{DaemonError, Result};
+use crate::lease::{LEASE_FILE, exclude_leases};
 use crate::start_requests::{StartRequest, is_file_locked};
 use crate::{DAEMON_LOCK_FILE, LocalClient, STORE_LOCK_FILE, add_path, open_environment, open_private_file};
 
@@ -20,11 +21,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// An empty file that marks the directory as a client's for as long as a wipe has left any of its files.
 const WIPE_MARKER_FILE: &str = "incomplete-wipe";
 /// The names that neither a server nor another program uses.
-const MARKER_FILES: [&str; 11] = [
+const MARKER_FILES: [&str; 12] = [
     "backups.state",
     "conversations.key",
     "conversations.key.mirror",
     "incomplete-restore",
+    LEASE_FILE,
     "messages.redb",
     "messages.redb.journal",
     "messages.redb.mirror",
@@ -135,9 +137,35 @@ fn erase_file(directory: &Path, name: &str) -> Result<(), String> {
     }
 }
 
-/// Overwrites each of [`KEY_FILES`], and returns those for which that fails.
-fn list_failed_overwrites(directory: &Path) -> Vec<(&'static str, io::Error)> {
-    KEY_FILES.iter().filter_map(|&name| Some((name, overwrite_file(&directory.join(name)).err()?))).collect()
+/// Returns the names of the copies of `original_names` that crashes have left in `directory`.
+fn list_temporary_copies(directory: &Path, original_names: &[&str]) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let Ok(name) = entry.file_name().into_string() else { continue };
+        // No temporary file is a symbolic link.
+        if DirectoryDisk::find_original_name(&name)
+            .is_some_and(|original_name| original_names.contains(&&*original_name))
+            && entry.file_type().is_ok_and(|file_type| file_type.is_file())
+        {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
+/// Returns the directory that has the target of a linked identity file.
+fn find_identity_directory(directory: &Path) -> Option<PathBuf> {
+    let path = directory.join(IDENTITY_FILE);
+    let target_path = path.canonicalize().ok().filter(|target| path.is_symlink() && target.ends_with(IDENTITY_FILE))?;
+    target_path.parent().map(Path::to_owned)
+}
+
+/// Overwrites each of [`KEY_FILES`] and its temporary copies, and returns those for which that fails.
+fn list_failed_overwrites(directory: &Path) -> Vec<(String, io::Error)> {
+    let copy_names = list_temporary_copies(directory, KEY_FILES).unwrap_or_default();
+    let names = KEY_FILES.iter().map(|&name| name.to_owned()).chain(copy_names);
+    names.filter_map(|name| overwrite_file(&directory.join(&name)).err().map(|error| (name, error))).collect()
 }
 
 /// Fails if the path `directory` no longer leads to the files of the calling daemon, whose absence then proves no erasure.
@@ -178,34 +206,38 @@ pub(crate) fn overwrite_keys(directory: &Path) -> io::Result<()> {
     failure.map_or(Ok(()), |(name, error)| Err(add_path(error, &directory.join(name))))
 }
 
-/// Erases the copies that crashes have left, and the lock file that a change of the passphrase leaves beside the target of a
-/// linked identity file.
-fn erase_temporary_files(directory: &Path) -> io::Result<()> {
-    let erase_beside_identity = |parent: &Path| {
-        let disk = DirectoryDisk::open(parent)?;
-        disk.erase_temporary_files(&[IDENTITY_FILE]).and(disk.remove_file(IDENTITY_LOCK_FILE))
-    };
-    let identity_path = directory.join(IDENTITY_FILE);
-    let target_path =
-        identity_path.canonicalize().ok().filter(|path| identity_path.is_symlink() && path.ends_with(IDENTITY_FILE));
-    let result = target_path.as_deref().and_then(Path::parent).map_or(Ok(()), erase_beside_identity);
-    DirectoryDisk::open(directory)?.erase_temporary_files(&list_client_files()).and(result)
+/// Erases the temporary copies of `original_names` in `directory`, and describes each failure.
+fn erase_temporary_copies(directory: &Path, original_names: &[&str]) -> Vec<String> {
+    match list_temporary_copies(directory, original_names) {
+        Ok(names) => names.iter().filter_map(|name| erase_file(directory, name).err()).collect(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) => vec![format!("a temporary copy may remain in {} ({error})", directory.display())],
+    }
 }
 
-/// Erases every file of the client, and removes `directory` if that is empty then.
-pub(crate) fn erase_directory(directory: &Path) -> WipeReport {
+/// Erases every file of the client, and removes `directory` if that is empty then. It waits until `deadline` for the processes
+/// that have the keys.
+pub(crate) fn erase_directory(directory: &Path, deadline: Instant) -> WipeReport {
     let (names, marker_path) = (list_client_files(), directory.join(WIPE_MARKER_FILE));
     let read_only_permissions = directory.metadata().ok().map(|metadata| metadata.permissions());
     let read_only_permissions = read_only_permissions.filter(fs::Permissions::readonly);
     read_only_permissions.iter().for_each(|_| _ = grant_owner_access(directory));
     // Without it, the other markers serve: some are among the last files.
     let _ = open_private_file(&marker_path);
-    let writer_result = wait_for_identity_writer(directory);
-    let result = erase_temporary_files(directory).map_err(|error| format!("a temporary copy may remain ({error})"));
-    let results = names.iter().filter(|&&name| name != WIPE_MARKER_FILE).map(|name| erase_file(directory, name));
-    let mut failures = Vec::from_iter(results.chain([result.clone(), writer_result.clone()]).filter_map(Result::err));
+    let lease_exclusion = exclude_leases(directory, deadline);
+    let mut failures = Vec::from_iter(wait_for_identity_writer(directory).err());
+    // A change of the passphrase leaves its files beside the target of a linked identity file.
+    if let Some(identity_directory) = find_identity_directory(directory) {
+        failures.extend(erase_temporary_copies(&identity_directory, &[IDENTITY_FILE]));
+        failures.extend(erase_file(&identity_directory, IDENTITY_LOCK_FILE).err());
+    }
+    failures.extend(erase_temporary_copies(directory, &names));
+    let may_have_other_files = !failures.is_empty();
+    // A repeated wipe must find the holders that remain.
+    let is_erased = |name: &&&str| **name != WIPE_MARKER_FILE && (**name != LEASE_FILE || lease_exclusion.is_ok());
+    failures.extend(names.iter().filter(is_erased).filter_map(|name| erase_file(directory, name).err()));
     let has_file = |name: &&str| *name != WIPE_MARKER_FILE && directory.join(name).symlink_metadata().is_ok();
-    if result.is_ok() && writer_result.is_ok() && !names.iter().any(has_file) {
+    if !may_have_other_files && !names.iter().any(has_file) {
         failures.extend(erase_file(directory, WIPE_MARKER_FILE).err());
     }
     let result = ignore_absence(platform::open_directory(directory).and_then(|file| file.sync_all()));
@@ -217,12 +249,12 @@ pub(crate) fn erase_directory(directory: &Path) -> WipeReport {
     if fs::remove_dir(directory).is_err() {
         read_only_permissions.into_iter().for_each(|permissions| _ = fs::set_permissions(directory, permissions));
     }
-    WipeReport { failures, remaining_paths, is_still_open: false }
+    WipeReport { failures, remaining_paths, is_still_open: lease_exclusion.is_err() }
 }
 
 /// Refuses a `directory` that is not a client's. A server has an identity file too, of another format.
 pub fn check_wipe_target(directory: &Path) -> Result<()> {
-    let has_file = |name: &str| directory.join(name).symlink_metadata().is_ok();
+    let has_file = |name: &str| directory.join(name).symlink_metadata().is_ok_and(|metadata| !metadata.is_dir());
     let has_identity =
         || open_environment(directory).is_ok_and(|environment| Identity::is_encrypted(&environment).is_ok());
     match MARKER_FILES.into_iter().any(has_file) || has_identity() {
@@ -244,15 +276,16 @@ pub fn wipe_client(directory: &Path) -> Result<WipeReport> {
     let open_files =
         Vec::from_iter(names.filter_map(|name| Some((name, open_regular_file(&directory.join(name)).ok()??))));
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).control_daemon::<()>("wipe", StartRequest::Stop);
+    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).control_processes::<()>("wipe", StartRequest::Stop);
     let is_open = || [DAEMON_LOCK_FILE, STORE_LOCK_FILE].iter().any(|name| is_file_locked(&directory.join(name)));
     let is_still_open = !wait_for_unlock(deadline, is_open);
     // The daemon has removed these.
     let is_removed = |name: &str| directory.join(name).symlink_metadata().is_err();
     failed_overwrites.retain(|(name, _)| is_removed(name));
     let removed_files = open_files.into_iter().filter(|(name, _)| is_removed(name));
-    failed_overwrites.extend(removed_files.filter_map(|(name, file)| Some((name, overwrite_open_file(&file).err()?))));
-    let mut report = if directory.exists() { erase_directory(directory) } else { WipeReport::default() };
+    failed_overwrites
+        .extend(removed_files.filter_map(|(name, file)| Some((name.to_owned(), overwrite_open_file(&file).err()?))));
+    let mut report = if directory.exists() { erase_directory(directory, deadline) } else { WipeReport::default() };
     report.failures.extend(failed_overwrites.iter().map(|(name, error)| describe_unlinked_file(name, error)));
-    Ok(WipeReport { is_still_open, ..report })
+    Ok(WipeReport { is_still_open: is_still_open || report.is_still_open, ..report })
 }

@@ -42,6 +42,7 @@ const OTHER_FILES: &[&str] = &[
     "new-client",
     "store.lock",
     "daemon.lock",
+    "key-leases.lock",
 ];
 
 /// Returns the name of each file that a client can have, in the order of a wipe.

@@ -17,7 +17,9 @@ fn create_passphrase(text: &str) -> Passphrase {
 fn replace_passphrase(directory: &Path, old_text: &str, new_text: &str) {
     let identity = Identity::unlock(&open_environment(directory).unwrap(), || Passphrase::new(old_text)).unwrap();
     change_directory_passphrase(directory, &identity, Some(&create_passphrase(new_text))).unwrap();
-    LocalClient::new(directory).with_identity(identity).reload_identity(Some(&create_passphrase(new_text))).unwrap();
+    let client = LocalClient::new(directory);
+    client.load_identity(|| Passphrase::new(new_text)).unwrap();
+    client.reload_identity(Some(&create_passphrase(new_text))).unwrap();
 }
 
 /// Returns each path that a source file of this crate routes, with 0 for its parameters.
@@ -125,6 +127,35 @@ fn unlock_succeeds_after_a_removal_of_the_passphrase_that_the_daemon_has_missed(
     change_directory_passphrase(root, &identity, None).unwrap();
     let status = client.unlock_client(&create_passphrase("old")).unwrap();
     assert!(!status.is_locked && !status.has_passphrase);
+    drop(stop);
+    daemon.join().unwrap().unwrap();
+}
+
+#[test]
+fn lock_during_the_check_of_a_passphrase_keeps_the_client_locked() {
+    use std::io::{Read, Write};
+
+    let directory = create_directory();
+    let (root, client) = (directory.path(), LocalClient::new(directory.path()));
+    let (stop, daemon) = start_daemon(root);
+    wait_until_running(&client);
+    replace_passphrase(root, "", "words");
+    client.lock_client().unwrap();
+    let ApiEndpoint { address, token } = serde_json::from_reader(File::open(root.join(API_FILE)).unwrap()).unwrap();
+    let body = r#"{"passphrase": "words"}"#;
+    let headers = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    let headers = format!("{headers}\r\nContent-Type: application/json\r\nConnection: close");
+    // The daemon checks one per second, so all have arrived once the first is answered.
+    let mut streams = [(); 3].map(|()| {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        stream.write_all(format!("POST /v1/unlock HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+        stream
+    });
+    streams[0].read_to_end(&mut Vec::new()).unwrap();
+    client.lock_client().unwrap();
+    streams[1..].iter_mut().for_each(|stream| _ = stream.read_to_end(&mut Vec::new()).unwrap());
+    assert!(client.get_lock_status().unwrap().is_locked, "S640");
+    assert!(!client.unlock_client(&create_passphrase("words")).unwrap().is_locked);
     drop(stop);
     daemon.join().unwrap().unwrap();
 }

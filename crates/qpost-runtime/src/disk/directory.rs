@@ -29,6 +29,11 @@ impl DirectoryDisk {
         Self::open_with_test(directory, is_mount_point)
     }
 
+    /// If `name` is that of a temporary file of [`Disk::replace_file`], returns the name of the file that it replaces.
+    pub fn find_original_name(name: &str) -> Option<String> {
+        parse_temporary_name(name).map(|(original_name, _)| original_name)
+    }
+
     pub(super) fn open_with_test(directory: &Path, is_mount_point: MountPointTest) -> io::Result<Self> {
         let root = std::path::absolute(directory)?;
         run_operation("create directory", &root, create_directory)?;

@@ -6,10 +6,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use qpost_client::{
-    BackupStatus, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id, is_backup_encrypted,
-    replace_backup_snapshot, restore_backup,
+    BackupStatus, ClientError, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id,
+    is_backup_encrypted, refuse_existing_client, replace_backup_snapshot, restore_backup,
 };
-use qpost_daemon::LocalClient;
+use qpost_daemon::{DaemonError, KeyLease, LocalClient};
 use qpost_runtime::Environment;
 use qpost_runtime::platform;
 
@@ -25,14 +25,13 @@ const DUE_ERASURE_WARNING: &str = "This restored client has not read its waiting
 
 /// Runs `qpost client backup`.
 pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
-    let (mut client, mut passphrase) = (open_client(directory), None);
+    let (client, mut passphrase) = (open_client(directory), None);
     let environment = qpost_daemon::open_environment(directory)?;
-    match Identity::unlock(&environment, || Ok(passphrase.insert(read_passphrase()?).clone())) {
-        Ok(identity) => client = client.with_identity(identity),
+    let _keys = match client.load_identity(|| Ok(passphrase.insert(read_passphrase()?).clone())) {
         // A running client still writes a backup without a key.
-        Err(KeystoreError::PassphraseRequired) => {}
-        Err(error) => return Err(error.into()),
-    }
+        Err(DaemonError::Client(ClientError::Keystore(KeystoreError::PassphraseRequired))) => None,
+        result => Some(result?),
+    };
     let (is_encrypted, has_passphrase) = (Identity::is_encrypted(&environment)?, passphrase.is_some());
     let has_exposing_secret = client.get_status().is_ok_and(|status| status.backups.is_secret_erasure_due);
     let mut bytes = client.create_backup_with_passphrase(passphrase)?;
@@ -102,7 +101,12 @@ fn read_backup(path: &Path) -> Result<Vec<u8>> {
 /// Runs `qpost client restore`.
 pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
     let bytes = read_backup(path)?;
-    let restoration = restore_backup(&Environment::from_directory(directory)?, &bytes, read_passphrase)?;
+    let environment = Environment::from_directory(directory)?;
+    refuse_existing_client(&environment)?;
+    let passphrase = is_backup_encrypted(&bytes)?.then(read_passphrase).transpose()?;
+    let lease = KeyLease::acquire(directory)?;
+    let restoration = restore_backup(&environment, &bytes, || passphrase.ok_or(KeystoreError::PassphraseRequired))?;
+    drop(lease);
     if restoration.held_message_count > 0 {
         print_line(format!(
             "{} unsent message(s) of the backup are held, because you may have sent or cancelled them since. `qpost outbox` \

@@ -7,8 +7,8 @@ use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
-    DaemonError, DaemonOptions, LOCKED_STATUS, change_directory_passphrase, parse_proxy_address, record_pending_proxy,
-    run_daemon, unlock_and_pad_identity, unlock_identity,
+    DaemonError, DaemonOptions, KeyLease, LOCKED_STATUS, LeasedIdentity, change_directory_passphrase,
+    parse_proxy_address, record_pending_proxy, run_daemon,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
@@ -180,7 +180,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
                 record_pending_proxy(&directory);
             }
             // The prompt precedes the signal handler, so that SIGINT ends it.
-            let identity = Some(unlock_and_pad_identity(&directory, read_passphrase)?);
+            let identity = Some(LeasedIdentity::unlock_and_pad(&directory, read_passphrase)?);
             let is_local_network = std::env::var_os(qpost_admin::localnet::LOCALNET_VARIABLE).is_some();
             let options = DaemonOptions {
                 port: api_port,
@@ -239,8 +239,12 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
     let invitation: Invitation<ClientId> = load_token(invitation)?;
     qpost_admin::check_invitation_expiry(&invitation)?;
     let environment = Environment::from_directory(directory)?;
-    let get_passphrase = || if no_passphrase { Ok(None) } else { choose_passphrase(PASSPHRASE_VARIABLE) };
-    let admission = init_protected_client(&environment, &invitation, get_passphrase)?;
+    let mut lease = None;
+    let admission = init_protected_client(&environment, &invitation, || {
+        let passphrase = if no_passphrase { None } else { choose_passphrase(PASSPHRASE_VARIABLE)? };
+        lease = Some(KeyLease::acquire(directory).map_err(std::io::Error::other)?);
+        Ok(passphrase)
+    })?;
     if !Identity::is_encrypted(&environment)? {
         print_line(
             "The client has no passphrase, so its files are not protected. Set one with: qpost client passphrase",
@@ -251,10 +255,11 @@ fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Res
 }
 
 fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
+    let client = open_client(directory);
     let get_lock_state = || open_client(directory).get_lock_status().ok().map(|status| status.is_locked);
     let initial_lock_state = get_lock_state();
     ensure!(initial_lock_state != Some(true), DaemonError::Locked);
-    let identity = unlock_identity(directory, read_passphrase)?;
+    client.load_identity(read_passphrase)?;
     let passphrase = choose_replacement(remove)?;
     // Input that arrives after a lock can be from another person. The environment is fixed when the command starts.
     if !remove && std::env::var_os(super::passphrase::NEW_PASSPHRASE_VARIABLE).is_none() {
@@ -263,11 +268,12 @@ fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
             "the passphrase is unchanged, because the client was locked or stopped during this command"
         );
     }
-    if change_directory_passphrase(directory, &identity, passphrase.as_ref())? {
+    let keys = client.load_identity(read_passphrase).context("the passphrase is unchanged")?;
+    if change_directory_passphrase(directory, keys.get_identity(), passphrase.as_ref())? {
         print_remark("identity.key had other hard links, which keep the old passphrase, or none.");
     }
     // Opening the store also pads its files. The passphrase has changed even if that fails.
-    if let Err(error) = open_client(directory).with_identity(identity).reload_identity(passphrase.as_ref()) {
+    if let Err(error) = client.reload_identity(passphrase.as_ref()) {
         print_remark(format!("The store keeps its old key until `qpost client run` next starts: {error}"));
     }
     let result = "Set the passphrase. Earlier backups keep the old one, and decrypt new mail until `qpost client forget-backups`.";

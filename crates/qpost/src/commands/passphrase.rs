@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{env, fs};
 
 use qpost_client::{KeystoreError, Passphrase};
-use qpost_daemon::LocalClient;
+use qpost_daemon::{LocalClient, protect_memory};
 use zeroize::Zeroizing;
 
 /// Holds the passphrase. With the suffix `_FILE`, it names a file whose first line does.
@@ -69,6 +69,8 @@ fn prompt_text(prompt: &str) -> io::Result<Zeroizing<String>> {
 
 /// Unless the passphrase `is_new`, further lines of a file are ignored, as they were when releases up to 0.2.0 set it.
 fn read_variable(variable: &str, is_new: bool) -> Result<Option<Zeroizing<String>>, KeystoreError> {
+    // Every input of a passphrase, also a prompt, starts here.
+    protect_memory();
     if let Some(value) = env::var_os(variable) {
         let text =
             value.into_string().map_err(|_| KeystoreError::PassphraseInput(format!("{variable} is not UTF-8")))?;

@@ -17,8 +17,8 @@ use crate::support::{
 };
 use crate::text_input::create_stopped_client;
 
-const PASSPHRASE: &str = "stored format test";
-const WIPE_COMMAND: &str = "client wipe --dir client --yes";
+pub const PASSPHRASE: &str = "stored format test";
+pub const WIPE_COMMAND: &str = "client wipe --dir client --yes";
 
 /// Gives `root` to an unprivileged account if the test runs as root. The commands then run as that account.
 fn drop_ownership(root: &Path) {
@@ -29,7 +29,7 @@ fn set_mode(path: &Path, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).expect("the mode changes");
 }
 
-fn list_names(directory: &Path) -> Vec<String> {
+pub fn list_names(directory: &Path) -> Vec<String> {
     let entries = fs::read_dir(directory).into_iter().flatten();
     let mut names = Vec::from_iter(
         entries.map(|entry| entry.expect("the entry is readable").file_name().to_string_lossy().into_owned()),
@@ -42,12 +42,12 @@ fn is_zeroed(path: &Path) -> bool {
     fs::read(path).expect("the file is readable").iter().all(|&byte| byte == 0)
 }
 
-fn start_daemon(root: &Path, arguments: &str) -> KillOnDrop {
+pub fn start_daemon(root: &Path, arguments: &str) -> KillOnDrop {
     let mut command = create_command(root, arguments);
     KillOnDrop(command.env("QPOST_PASSPHRASE", PASSPHRASE).stderr(Stdio::null()).spawn().expect("the daemon starts"))
 }
 
-fn wait_for_api(root: &Path) {
+pub fn wait_for_api(root: &Path) {
     wait_until("the daemon serves its API", || {
         let output = create_command(root, "client status --dir client --json").output().expect("the command starts");
         String::from_utf8_lossy(&output.stdout).replace(' ', "").contains(r#""is_running":true"#)
@@ -304,7 +304,6 @@ fn new_passphrase_that_is_entered_after_a_lock_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "S552")]
 fn new_passphrase_that_is_entered_after_a_lock_of_a_stopped_client_is_refused() {
     let directory = copy_stored_directories("0.2.0");
     assert!(!change_passphrase_after_lock(directory.path(), "client lock --dir client"), "S552");
@@ -330,7 +329,6 @@ fn wipe_of_a_running_client_reports_a_failed_overwrite() {
 }
 
 #[test]
-#[should_panic(expected = "S555")]
 fn wipe_removes_a_read_only_temporary_copy_of_the_identity() {
     let directory = create_stopped_client();
     let (root, copy_path) = (directory.path(), directory.path().join("client/.identity.key~aB3dE9"));
@@ -355,4 +353,11 @@ fn wipe_fails_while_another_process_can_replace_the_identity() {
     drop(identity_lock);
     run_qpost(root, WIPE_COMMAND);
     assert!(!client.exists());
+}
+
+#[test]
+fn wipe_refuses_a_server_with_a_subdirectory_that_is_named_like_a_file_of_a_client() {
+    let directory = copy_stored_directories("0.4.0");
+    fs::create_dir(directory.path().join("server/new-client")).unwrap();
+    assert_failure(directory.path(), "client wipe --dir server --yes", "no client's store");
 }

@@ -11,6 +11,7 @@ mod files;
 mod groups;
 mod guides;
 mod hangup;
+mod key_leases;
 mod localnet;
 mod mail;
 mod mailboxes;
