@@ -18,5 +18,4 @@ tests that changed the directory under a running client now restart it, since th
 
 **Cost.** About 300 bytes of memory per admission: a calculated 1.5 MB for 5,000 clients, and 15 MB for 50,000.
 
-**Limit.** The files of a stopped client have checksums, but no authentication. Whoever can replace `epoch.bin` before the user starts
-the client can choose its key holders, as whoever can replace the program can.
+The files of a stopped client are the subject of [S643](S643-unauthenticated-downloads.md).

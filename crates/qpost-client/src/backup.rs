@@ -239,6 +239,7 @@ pub fn restore_backup(
     for (name, file) in PUBLIC_FILES.iter().zip(public_files) {
         file.map_or(Ok(()), |content| environment.disk.replace_file(name, &content))?;
     }
+    identity.trust_downloads(&*environment.disk)?;
     // The identity is last, so that an interrupted restore leaves no client.
     identity.write(environment, passphrase.as_ref())?;
     environment.disk.remove_file(RESTORE_MARKER_FILE)?;

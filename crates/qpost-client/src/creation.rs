@@ -77,6 +77,7 @@ pub fn init_protected_client(
     environment.disk.replace_file(NEW_CLIENT_FILE, &[])?;
     let marker = environment.disk.open_file(NEW_CLIENT_FILE)?;
     marker.write_at(0, &encode(&marker.get_identity()?)).and_then(|()| marker.sync())?;
+    identity.set_requires_tags(true);
     identity.write(environment, passphrase.as_ref())?;
     Ok(identity.admission)
 }
@@ -85,7 +86,7 @@ pub fn init_protected_client(
 mod tests {
     use std::sync::Arc;
 
-    use qpost_runtime::MemoryDisk;
+    use qpost_runtime::{Disk, MemoryDisk};
 
     use super::*;
 
@@ -100,5 +101,22 @@ mod tests {
         });
         assert!(environment.disk.read_file(IDENTITY_FILE).unwrap() == content, "L641: the identity is replaced");
         assert!(matches!(result, Err(ClientError::AlreadyInitialized)));
+    }
+
+    #[test]
+    fn new_client_with_a_passphrase_trusts_no_file_that_it_has_not_written() {
+        let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+        let invitation = qpost_fixtures::create_invitation(ClientId(0), "client0".to_owned());
+        init_protected_client(&environment, &invitation, || Passphrase::new("words").map(Some)).unwrap();
+        let identity = Arc::new(Identity::unlock(&environment, || Passphrase::new("words")).unwrap());
+        let disk = qpost_keystore::TaggingDisk { inner: environment.disk.clone(), identity };
+        disk.replace_file("epoch.bin", b"content").unwrap();
+        assert_eq!(disk.read_file("epoch.bin").unwrap().unwrap(), b"content");
+        let tagged = environment.disk.read_file("epoch.bin").unwrap().unwrap();
+        let altered = [b"C", &tagged[1..]].concat();
+        for (name, bytes) in [("epoch.bin", &b"content"[..]), ("epoch.bin", &altered), ("fence.bin", &tagged)] {
+            environment.disk.replace_file(name, bytes).unwrap();
+            assert_eq!(disk.read_file(name).unwrap(), None, "S643: {name}");
+        }
     }
 }

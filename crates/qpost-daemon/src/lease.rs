@@ -160,7 +160,7 @@ impl LeasedIdentity {
         Ok(Self { identity: Identity::unlock(&open_environment(directory)?, get_passphrase)?.into(), lease })
     }
 
-    /// Decrypts the identity of the client in `directory`, and pads an encrypted one that a release up to 0.2.0 wrote. Blocks.
+    /// Decrypts the identity of the client in `directory`, and upgrades an encrypted one of an earlier release. Blocks.
     pub fn unlock_and_pad(
         directory: &Path,
         passphrase_source: impl FnOnce() -> Result<Passphrase, KeystoreError>,
@@ -175,7 +175,12 @@ impl LeasedIdentity {
         get_passphrase: impl FnOnce() -> Result<Passphrase, KeystoreError>,
     ) -> Result<Self> {
         let identity = match open_identity_environment(directory) {
-            Ok(environment) => Identity::unlock_and_pad(&environment, has_linked_identity(directory)?, get_passphrase)?,
+            Ok(environment) => Identity::unlock_and_pad(
+                &environment,
+                &*open_environment(directory)?.disk,
+                has_linked_identity(directory)?,
+                get_passphrase,
+            )?,
             Err(_) => Identity::unlock(&open_environment(directory)?, get_passphrase)?,
         };
         Ok(Self { identity: identity.into(), lease })

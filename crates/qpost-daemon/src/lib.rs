@@ -88,6 +88,10 @@ pub fn change_directory_passphrase(
     passphrase: Option<&Passphrase>,
 ) -> Result<bool> {
     let (environment, has_other_links) = (open_identity_environment(directory)?, has_linked_identity(directory)?);
+    // If this fails, as on a full disk, the next start repeats it.
+    if passphrase.is_some() && !identity.requires_tags() {
+        let _ = identity.trust_downloads(&*open_environment(directory)?.disk);
+    }
     let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
     replace_identity(&environment, identity, passphrase)?;
     Ok(has_other_links)

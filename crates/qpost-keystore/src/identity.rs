@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use qpost_protocol::admission::{ClientAdmission, Endpoint, Invitation};
@@ -11,7 +12,7 @@ use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::ownership::is_mailbox_of;
 use qpost_protocol::{ClientId, Digest};
-use qpost_runtime::{Environment, File};
+use qpost_runtime::{Disk, Environment, File};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -47,6 +48,10 @@ pub struct Identity {
     /// The invitation's [`Invitation::max_earlier_lineage`]. It is encoded after the added keys.
     #[serde(skip)]
     pub max_earlier_lineage: Option<Lineage>,
+    /// Whether each downloaded file must have its tag. It is encoded after `max_earlier_lineage`, and is false without a
+    /// passphrase, since the file then reveals the key of the tags.
+    #[serde(skip)]
+    requires_tags: AtomicBool,
     /// The further mailboxes. They are encoded after the other fields.
     #[serde(skip)]
     extra_admissions: Vec<ClientAdmission>,
@@ -76,6 +81,7 @@ impl Identity {
             checkpoint: invitation.checkpoint,
             bootstrap: invitation.bootstrap.clone(),
             max_earlier_lineage: invitation.max_earlier_lineage,
+            requires_tags: AtomicBool::new(false),
             extra_admissions,
             added_admissions: boxcar::Vec::new(),
             file_digest: Mutex::default(),
@@ -87,10 +93,11 @@ impl Identity {
         Self::decrypt(read_protected_identity(environment)?, get_passphrase)
     }
 
-    /// Like [`Self::unlock`], but also pads an encrypted identity that a release up to 0.2.0 wrote. The old file is
-    /// erased unless it `has_other_links`.
+    /// Like [`Self::unlock`], but also upgrades an encrypted identity of an earlier release: it pads that, and trusts the
+    /// downloaded files on `client_disk` once. The old file is erased unless it `has_other_links`.
     pub fn unlock_and_pad(
         environment: &Environment,
+        client_disk: &dyn Disk,
         has_other_links: bool,
         get_passphrase: impl FnOnce() -> Result<Passphrase>,
     ) -> Result<Self> {
@@ -99,19 +106,32 @@ impl Identity {
         let rewrite_identity = || {
             let _lock = lock_identity(environment)?;
             // Another process may have changed the passphrase.
-            match read_identity_bytes(environment)? == content {
-                true if has_other_links => identity.write(environment, passphrase.as_ref()),
-                true => replace_and_erase_identity(environment, &identity, passphrase.as_ref(), None),
-                false => Ok(()),
+            if read_identity_bytes(environment)? != content {
+                return Ok(());
+            }
+            identity.trust_downloads(client_disk)?;
+            match has_other_links {
+                true => identity.write(environment, passphrase.as_ref()),
+                false => replace_and_erase_identity(environment, &identity, passphrase.as_ref(), None),
             }
         };
         if passphrase.is_some()
-            && content.len() < PADDED_IDENTITY_BYTES
+            && !identity.requires_tags()
             && let Err(error) = rewrite_identity()
         {
-            tracing::warn!("cannot pad {IDENTITY_FILE} before the next start: {error}");
+            tracing::warn!("cannot upgrade {IDENTITY_FILE} before the next start: {error}");
         }
         Ok(identity)
+    }
+
+    /// Returns whether a downloaded file without its tag is ignored.
+    pub fn requires_tags(&self) -> bool {
+        self.requires_tags.load(Ordering::Relaxed)
+    }
+
+    /// Sets the result of [`Self::requires_tags`], which the next write under a passphrase stores.
+    pub fn set_requires_tags(&self, requires_tags: bool) {
+        self.requires_tags.store(requires_tags, Ordering::Relaxed);
     }
 
     /// Returns whether the identity in `environment` has a passphrase.
@@ -172,8 +192,14 @@ impl Identity {
             let (added_keys, rest) = take_optional_list(rest)?;
             identity.storage_key.add_keys(added_keys);
             // An `Option` has the encoding of a list of at most one.
-            let max_earlier_lineage = take_optional_list(rest)?.0.pop();
-            postcard::Result::Ok(Self { extra_admissions, max_earlier_lineage, ..identity })
+            let (mut lineages, rest) = take_optional_list(rest)?;
+            let requires_tags = (take_optional_list(rest)?.0.pop() == Some(true)).into();
+            postcard::Result::Ok(Self {
+                extra_admissions,
+                max_earlier_lineage: lineages.pop(),
+                requires_tags,
+                ..identity
+            })
         };
         decode_identity().map_err(|error| KeystoreError::Damaged(error.into()))
     }
@@ -216,8 +242,14 @@ impl Identity {
         replace_file: impl FnOnce(&[u8]) -> io::Result<()>,
     ) -> Result<()> {
         let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
-        let mut plaintext =
-            Zeroizing::new(encode(&(self, &self.extra_admissions, &added_keys, self.max_earlier_lineage)));
+        let requires_tags = passphrase.map(|_| self.requires_tags());
+        let mut plaintext = Zeroizing::new(encode(&(
+            self,
+            &self.extra_admissions,
+            &added_keys,
+            self.max_earlier_lineage,
+            requires_tags,
+        )));
         if passphrase.is_some() {
             // The length would identify the client, because names and mailbox counts are public.
             let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use qpost_keystore::Identity;
 use qpost_keystore::file_names::DOWNLOADED_FILES;
+use qpost_keystore::{Identity, TaggingDisk};
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
-use qpost_runtime::{Environment, WriteBackDisk};
+use qpost_runtime::{Disk, Environment, MemoryDisk, WriteBackDisk};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
@@ -89,8 +89,8 @@ pub struct PublicFiles {
 
 impl PublicFiles {
     pub(crate) fn open(environment: &Environment, identity: Arc<Identity>) -> io::Result<Self> {
-        let (disk, reserve) =
-            (Arc::new(WriteBackDisk::new(environment.disk.clone())), SpaceReserve::open(environment)?);
+        let tagging_disk = Arc::new(TaggingDisk { inner: environment.disk.clone(), identity: identity.clone() });
+        let (disk, reserve) = (Arc::new(WriteBackDisk::new(tagging_disk)), SpaceReserve::open(environment)?);
         Ok(Self {
             environment: Environment { disk: disk.clone(), ..environment.clone() },
             identity,
@@ -126,7 +126,7 @@ impl PublicFiles {
 
     /// Makes every session use `content` for the file `name`, whatever the disk has by then.
     pub fn preload_file(&self, name: &str, content: Option<&[u8]>) -> io::Result<()> {
-        self.disk.load_content(name, content)
+        self.disk.load_content(name, content.and_then(|bytes| self.identity.verify_download(name, bytes)))
     }
 
     /// Loads the files into memory, discards damaged ones, and rewrites a directory of an earlier release. It precedes the
@@ -169,10 +169,16 @@ impl PublicFiles {
         self.environment.run_blocking(move || function(&files)).await
     }
 
-    /// Returns the content of `name`, which is one of [`PUBLIC_FILES`], after verifying its checksums.
+    /// Returns the content of `name`, which is one of [`PUBLIC_FILES`], after verifying its tag and checksums.
     fn read_verified_file(&self, name: &'static str) -> Result<Option<Vec<u8>>> {
         if name == DIRECTORY_FILE {
-            return self.open_directory()?.encode_single_file().map(Some);
+            // Only `read_file` verifies a tag.
+            let disk = MemoryDisk::new();
+            for name in directory::FILE_NAMES {
+                disk.replace_file(name, &self.disk.read_file(name)?.unwrap_or_default())?;
+            }
+            let environment = Environment { disk: Arc::new(disk), ..self.environment.clone() };
+            return Directory::open(&environment, self.identity.network)?.encode_single_file().map(Some);
         }
         let content = self.environment.disk.read_file(name).map_err(|error| RoundsError::from_read(name, error))?;
         // The checksum is verified before the value's type matters.
@@ -215,8 +221,6 @@ impl PublicFiles {
 
 #[cfg(test)]
 mod tests {
-    use qpost_runtime::{Disk, MemoryDisk};
-
     use super::*;
     use crate::encode_directory;
     use crate::testing::create_identity;

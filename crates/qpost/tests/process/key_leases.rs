@@ -105,6 +105,10 @@ fn follower_of_a_stopped_client_ends_at_a_lock() {
 fn follower_loses_its_keys_at_an_idle_lock_of_the_daemon() {
     let directory = copy_stored_directories("0.2.0");
     let root = directory.path();
+    // The first run rewrites the identity, which alone would end the follower.
+    let first_daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    drop(first_daemon);
     let mut follower = start_follower(root, |_| ());
     let daemon = start_daemon(root, "client run --dir client --no-proxy");
     wait_for_api(root);

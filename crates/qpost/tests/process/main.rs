@@ -7,6 +7,7 @@ mod copies;
 mod demo;
 mod device;
 mod device_faults;
+mod downloads;
 mod files;
 mod groups;
 mod guides;
