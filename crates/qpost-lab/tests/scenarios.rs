@@ -34,14 +34,26 @@ fn long_stall_with_queued_mail_keeps_every_promise() {
     assert_promises(Scenario::LongStall, 0..3);
 }
 
-/// H311
-#[test]
-#[should_panic(expected = "has no traffic entry in round 19")]
-fn client_that_comes_online_at_the_start_of_a_round_sends_in_that_round() {
-    let options = SimulationOptions { scenario: Some(Scenario::ClockSteps), ..SimulationOptions::default() };
+fn assert_seed_with_all_clients(scenario: Scenario, seed: u64) {
+    let options = SimulationOptions { scenario: Some(scenario), ..SimulationOptions::default() };
     let results =
-        simulate_seeds(700_136..700_137, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
+        simulate_seeds(seed..seed + 1, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
     results.into_iter().for_each(|(seed, verdict)| assert_all_read(seed, &verdict.unwrap()));
+}
+
+#[test]
+fn client_that_starts_with_a_fast_clock_reports_the_traffic_of_its_first_round() {
+    assert_seed_with_all_clients(Scenario::ClockSteps, 700_136);
+}
+
+#[test]
+fn clients_send_in_the_round_in_which_a_long_stall_ends() {
+    assert_seed_with_all_clients(Scenario::LongStall, 700_073);
+}
+
+#[test]
+fn client_that_returns_after_a_turnover_sends_in_its_first_round() {
+    assert_seed_with_all_clients(Scenario::Turnover, 300_000);
 }
 
 #[test]

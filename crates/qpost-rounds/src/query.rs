@@ -62,6 +62,8 @@ pub struct ServerQuery<'a> {
     max_refusal_count: usize,
     /// A refusal that does not count towards `max_refusal_count`.
     pub uncounted_refusal: Option<Refusal>,
+    /// Whether each timeout doubles the running requests, because most candidates may have left.
+    pub has_exponential_hedging: bool,
     pub has_response: bool,
     last_error: Option<String>,
 }
@@ -83,6 +85,7 @@ impl<'a> ServerQuery<'a> {
             refusals,
             max_refusal_count: MAX_REFUSALS,
             uncounted_refusal: None,
+            has_exponential_hedging: false,
             has_response,
             last_error,
         }
@@ -132,7 +135,12 @@ impl<'a> ServerQuery<'a> {
                 true => self.running.next().await,
                 false => match limit_idle_time(self.session, self.hedge_delay, self.running.next()).await {
                     Ok(result) => result,
-                    Err(_) => continue,
+                    Err(_) => {
+                        if self.has_exponential_hedging {
+                            self.start_requests(self.running.len() - 1);
+                        }
+                        continue;
+                    }
                 },
             };
             match result? {

@@ -44,6 +44,8 @@ const MAX_TRAFFIC_REPORTS: usize = 64;
 const SPARE_GATEWAY_COUNT: usize = 2;
 /// A smaller difference between the two clocks can be the scheduler's delay between their readings.
 const MIN_CLOCK_STEP_MILLIS: u64 = 1000;
+/// The fraction of a round after which its requests can no longer be built in time.
+const LAST_START_TIME: f64 = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
 
 struct Member {
     connection: MemberConnection,
@@ -101,6 +103,8 @@ struct RoundLoop {
     /// The rounds whose cells the latest polls have asked for.
     polled_rounds: std::ops::Range<Round>,
     meter: TrafficMeter,
+    /// Half a round after the start of the session, and the round that the clock has shown then, which is reported first.
+    first_report: (Instant, Round),
 }
 
 /// Waits for the first epoch, and then takes part in every round.
@@ -112,6 +116,7 @@ pub async fn run_rounds(
     builder_jobs: mpsc::UnboundedSender<BuilderJob>,
     events: EventSender,
 ) {
+    let start_time = Instant::now();
     let has_keys = |view: &Option<Arc<View>>| {
         view.as_ref().is_some_and(|view| view.keys.contains_key(&session.admission.get_id()))
     };
@@ -122,6 +127,7 @@ pub async fn run_rounds(
     let start_unix_millis = local_start_millis.saturating_add_signed(session.get_clock_offset());
     let first_round = parameters.get_round_at(start_unix_millis.saturating_add(parameters.round_millis / 2));
     let meter = TrafficMeter { round: first_round, ..TrafficMeter::default() };
+    let first_report = (start_time + parameters.get_round_duration() / 2, first_round);
     let (delivery_sender, deliveries) = mpsc::channel(DELIVERY_QUEUE_LENGTH);
     let (members, committee_index, acknowledgements, gateways) = Default::default();
     let mut round_loop = RoundLoop {
@@ -152,6 +158,7 @@ pub async fn run_rounds(
         gateways,
         polled_rounds: 0..0,
         meter,
+        first_report,
     };
     loop {
         round_loop.correct_clock_step().await;
@@ -239,19 +246,38 @@ impl RoundLoop {
             self.committee_index = (self.committee_index + 1) % COMMITTEE_CHOICES;
             self.connect_committee();
         }
-        self.request_status(round);
-        let last_start_time = ClientTimeline::LAST_SEND_TIME - ClientTimeline::PREPARATION_DURATION;
-        let status_deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(last_start_time);
-        self.process_events(round, status_deadline, |state| state.status_acknowledgements.is_none()).await?;
+        self.query_status(round).await?;
         self.close_status_of_later_epoch();
         self.wait_until(round, self.derive_send_time(timeline, round) - ClientTimeline::PREPARATION_DURATION).await?;
         self.close_status_acknowledgements();
+        self.replace_expired_view(round).await?;
         let relay = self.submit_and_fetch(round, slot).await;
         self.report_send_time(round + 1);
         if let Some((relay, timeout)) = relay.zip(timeline.relay_timeout) {
             self.supervise_relay(round, timeout, relay).await;
         }
         self.wait_until(round, 1.0).await
+    }
+
+    /// Requests the committee's status if that is due, and waits for it.
+    async fn query_status(&mut self, round: Round) -> Option<()> {
+        self.request_status(round);
+        let deadline = (self.get_round_fraction(round) + ClientTimeline::STATUS_TIMEOUT).min(LAST_START_TIME);
+        self.process_events(round, deadline, |state| state.status_acknowledgements.is_none()).await
+    }
+
+    /// If the view has expired, makes the synchronizer request the epoch, and waits for that while `round` can still be used.
+    async fn replace_expired_view(&mut self, round: Round) -> Option<()> {
+        if self.view.is_expired(round) {
+            self.statuses.send_replace(None);
+            self.process_events(round, LAST_START_TIME, |state| !state.view.is_expired(state.get_current_round()))
+                .await?;
+            if !self.view.is_expired(round) {
+                self.query_status(round).await?;
+                self.close_status_acknowledgements();
+            }
+        }
+        Some(())
     }
 
     fn compute_timeline(&self) -> ClientTimeline {
@@ -454,13 +480,11 @@ impl RoundLoop {
     async fn submit_and_fetch(&mut self, round: Round, slot: ContentSlot) -> Option<PendingRelay> {
         self.close_acknowledgements();
         if self.view.is_expired(round) {
-            // Makes the synchronizer request the epoch again.
-            self.statuses.send_replace(None);
             return None;
         }
         self.connect_committee();
         self.connect_gateway(round);
-        if self.get_round_fraction(round) + ClientTimeline::PREPARATION_DURATION > ClientTimeline::LAST_SEND_TIME {
+        if self.get_round_fraction(round) > LAST_START_TIME {
             return None;
         }
         if !self.may_reserve_round(round) {
@@ -769,6 +793,14 @@ impl RoundLoop {
         let totals = self.session.traffic.get_totals();
         // The clock may have stepped back since the requests of the meter's round.
         let has_requests = self.meter.submission_flags.len() + self.meter.polls_sent > 0;
+        let (first_time, first_round) = &mut self.first_report;
+        if !has_requests && *first_round > current_round + 1 {
+            // The clock has been fast since the start, so none of the session's rounds has a report under its true number.
+            let unix_millis = self.session.get_network_clock().get_unix_millis();
+            let first_millis = unix_millis.saturating_sub(first_time.elapsed().as_millis() as u64);
+            *first_round = self.view.get_parameters().get_round_at(first_millis);
+            self.meter.round = *first_round;
+        }
         let end_round =
             if has_requests && self.meter.round > current_round + 1 { self.meter.round + 1 } else { current_round };
         for round in (self.meter.round..end_round).take(MAX_TRAFFIC_REPORTS) {

@@ -77,6 +77,8 @@ struct Synchronizer<'a> {
     void_order_count: usize,
     restarted_directory: RestartedDirectory,
     is_download_interrupted: bool,
+    /// Whether the next query follows an absence, in which the known servers may have left.
+    is_first_query: bool,
 }
 
 /// Runs [`follow_statuses`], and starts it again after an I/O error.
@@ -135,6 +137,7 @@ async fn follow_statuses(
         void_order_count: 0,
         restarted_directory: RestartedDirectory::default(),
         is_download_interrupted: false,
+        is_first_query: true,
     };
     if let Some(view) = view {
         synchronizer.publish_view(view);
@@ -251,6 +254,7 @@ impl Synchronizer<'_> {
             let mut query = ServerQuery::new(self.session, self.get_view().as_deref(), &bootstrap, &request);
             // Former members answer so, and the known epoch may consist of them.
             query.uncounted_refusal = Some(Refusal::Unavailable);
+            query.has_exponential_hedging = std::mem::take(&mut self.is_first_query) || self.is_view_expired();
             drop(bootstrap);
             page_source.take().into_iter().for_each(|endpoint| query.prefer_server(endpoint));
             let mut rejection = None;
