@@ -154,7 +154,7 @@ servers had enough rows. The large network's budget admits a calculated 1% of th
 
 ## The bound of the search
 
-The second cause cannot be removed while the mailbox and the pages keep their format. A model wrote this proof, and nobody has checked it yet.
+The second cause cannot be removed while the mailbox and the pages keep their format. A model wrote this proof, and another has checked its steps and figures.
 
 Let N cells come from uniformly random entries among the S × A of S senders in an absence of A rounds, and let rows be kept for R rounds.
 
@@ -171,3 +171,5 @@ bound says nothing.
 
 The bound is one of this format. Copies of the mailbox would raise B with the absence, and so escape it. They change the shared state that servers store
 and reshare, and were not built.
+
+The bound does not make L14 a limit. It covers neither the reference network nor the backlogs between 620 and 25,000 cells.

@@ -213,22 +213,6 @@ mod tests {
         }
     }
 
-    /// 37 of 450 repliers can alter whole rows without a wrong share. A mailbox polls in every second round.
-    #[test]
-    #[should_panic(expected = "H437")]
-    fn altered_whole_rows_end_within_three_fetches() {
-        let first_round = 100;
-        let end_round = std::cell::OnceCell::new();
-        count_widths(true, |round, width| {
-            if round >= first_round && width != FetchWidth::Whole {
-                end_round.get_or_init(|| round);
-            }
-            (UNVERIFIED, 0..if round >= first_round && width == FetchWidth::Whole { FETCH_CELLS } else { 0 })
-        });
-        let altered_count = end_round.get().unwrap() - first_round;
-        assert!(altered_count <= 3, "H437: {altered_count} consecutive fetches were altered");
-    }
-
     #[test]
     fn rare_failure_of_whole_rows_costs_two_fetches() {
         let select_outcome = |round| if round % 100 == 0 { PollOutcome::Deferred } else { UNVERIFIED };

@@ -9,7 +9,7 @@ use qpost_protocol::parameters::{
     BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_expansion_lanes,
 };
 use qpost_protocol::poll::{
-    FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, ROUTINE_BUDGET_DIVISOR, get_long_budget,
+    FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, ROUTINE_BUDGET_DIVISOR, get_long_budget,
 };
 use qpost_protocol::window::{Depth, PageWindow, Window};
 use qpost_rounds::CANARY_PERIOD;
@@ -42,6 +42,11 @@ impl Repliers {
         let count = (scheme.holder_count as f64 * (1.0 - lacking_fraction)).round() as usize;
         let is_whole = count >= scheme.get_whole_holder_count(scheme.threshold);
         Self { count, width: if is_whole { scheme.get_max_width() } else { FetchWidth::Half } }
+    }
+
+    /// Returns the width at which they answer the fetch with `header`.
+    fn get_width(self, header: &FetchHeader) -> FetchWidth {
+        header.max_width.min(self.width)
     }
 }
 
@@ -86,10 +91,12 @@ pub(super) fn list_fetches(
     // A routine canary adds polls to the next round.
     let is_verified = repliers.count >= scheme.get_reply_quorum(repliers.width) + scheme.threshold;
     let poll_count = permanent_count / 2 + if is_verified { 0 } else { permanent_count / 2 / CANARY_PERIOD as usize };
+    let half_count = if repliers.width == FetchWidth::Whole { poll_count / HALF_ROW_PERIOD as usize } else { 0 };
     let full_count = permanent_count / ALL_SUMS_PERIOD as usize;
     let mailbox_only = FetchHeader { is_mailbox_only: true, ..FetchHeader::default() };
     let common_fetches = [
-        (polling, poll_count),
+        (polling, poll_count - half_count),
+        (FetchHeader { max_width: FetchWidth::Half, ..polling }, half_count),
         (FetchHeader { has_all_sums: true, ..mailbox_only }, full_count),
         (mailbox_only, permanent_count - poll_count - full_count),
     ];
@@ -111,17 +118,19 @@ fn add_routine_sweeps(
     row_count: u64,
     budget: u64,
 ) {
-    let get_cost = |window: Window| scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), repliers.width);
-    let used_budget = fetches.iter().map(|&(header, count)| get_cost(header.window) * count as u64).sum();
+    let get_cost = |header: FetchHeader| {
+        scheme.get_fetch_cost(header.window.count_lagging_entries(&scheme.levels), repliers.get_width(&header))
+    };
+    let used_budget = fetches.iter().map(|&(header, count)| get_cost(header) * count as u64).sum();
     let (mut free_budget, mut swept_fetches) = (budget.saturating_sub(used_budget), Vec::new());
     for (header, count) in
         fetches.iter_mut().filter(|(header, _)| header.window.depth == Depth::Full && !header.window.is_long())
     {
         let first_row = header.window.end.saturating_sub(row_count);
-        let window = add_routine_sweep(&scheme.levels, header.window, first_row);
-        let swept_count = (free_budget.checked_div(get_cost(window)).unwrap_or(0) as usize).min(*count);
-        (*count, free_budget) = (*count - swept_count, free_budget - swept_count as u64 * get_cost(window));
-        swept_fetches.push((FetchHeader { window, ..*header }, swept_count));
+        let swept = FetchHeader { window: add_routine_sweep(&scheme.levels, header.window, first_row), ..*header };
+        let swept_count = (free_budget.checked_div(get_cost(swept)).unwrap_or(0) as usize).min(*count);
+        (*count, free_budget) = (*count - swept_count, free_budget - swept_count as u64 * get_cost(swept));
+        swept_fetches.push((swept, swept_count));
     }
     fetches.append(&mut swept_fetches);
 }
@@ -130,17 +139,18 @@ fn add_routine_sweeps(
 pub(super) fn add_selectors(
     traffic: &mut Traffic,
     parameters: &Parameters,
-    (scheme, Repliers { width, count: replier_count }): (FetchScheme, Repliers),
+    (scheme, repliers): (FetchScheme, Repliers),
     fetches: &[(FetchHeader, usize)],
 ) {
     let mut budget = get_long_budget(parameters);
     traffic.layer_count += 2 + usize::from(fetches.iter().any(|(header, _)| header.window.is_long()));
     let mut add_sharings = |step, count, degree| {
-        let is_for_repliers = width == FetchWidth::Whole && step != Step::PollProducts;
-        let receiver_count = if is_for_repliers { replier_count } else { scheme.holder_count };
+        let is_for_repliers = repliers.width == FetchWidth::Whole && step != Step::PollProducts;
+        let receiver_count = if is_for_repliers { repliers.count } else { scheme.holder_count };
         traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1, receiver_count);
     };
-    for &(FetchHeader { window, .. }, count) in fetches.iter().filter(|(header, _)| !header.is_mailbox_only) {
+    for &(header, count) in fetches.iter().filter(|(header, _)| !header.is_mailbox_only) {
+        let (window, width) = (header.window, repliers.get_width(&header));
         let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), width);
         let count = budget.checked_div(fetch_cost).map_or(count, |admitted_count| count.min(admitted_count as usize));
         budget -= count as u64 * fetch_cost;
@@ -177,16 +187,20 @@ pub(super) fn add_fetch_steps(
         let row_count = if header.is_mailbox_only { 0 } else { scheme.get_input_rows(&header.window) };
         count as f64 * (predict_upload(row_count) / servers + header_bytes)
     };
-    let poll_count =
-        fetches.iter().filter(|(header, _)| !header.is_mailbox_only).map(|&(_, count)| count as f64).sum::<f64>();
-    let (share_length, poll_fraction) = (scheme.get_reply_share_length(repliers.width), poll_count / clients.max(1.0));
-    let sender_count = if repliers.width == FetchWidth::Half
-        && poll_count / servers * share_length as f64 > MAX_UNCONDITIONAL_ELEMENTS
-    {
-        repliers.count.min(scheme.get_reply_quorum(repliers.width) + scheme.get_spare_share_count())
-    } else {
-        repliers.count
+    let polls = fetches.iter().filter(|(header, _)| !header.is_mailbox_only);
+    let poll_count = polls.clone().map(|&(_, count)| count as f64).sum::<f64>();
+    let predict_return = |&(header, count): &(FetchHeader, usize)| {
+        let width = repliers.get_width(&header);
+        let share_length = scheme.get_reply_share_length(width);
+        let sender_count =
+            if width == FetchWidth::Half && poll_count / servers * share_length as f64 > MAX_UNCONDITIONAL_ELEMENTS {
+                repliers.count.min(scheme.get_reply_quorum(width) + scheme.get_spare_share_count())
+            } else {
+                repliers.count
+            };
+        count as f64 / servers * count_dense_bytes(sender_count * share_length)
     };
+    let poll_fraction = poll_count / clients.max(1.0);
     let reply_bytes = count_dense_bytes(FETCH_CELLS * BODY_ELEMENTS);
     let is_sent = |&is_deferred: &bool| !is_deferred || repliers.width != FetchWidth::Whole;
     let syndrome_bytes = count_dense_bytes(scheme.iter_deferral_flags().filter(is_sent).count());
@@ -202,7 +216,7 @@ pub(super) fn add_fetch_steps(
 
     steps.server.extend([
         ("poll forward", fetches.iter().map(predict_parts).sum()),
-        ("poll return", poll_count / servers * count_dense_bytes(sender_count * share_length)),
+        ("poll return", polls.map(predict_return).sum()),
         ("mailbox return", clients * (share_bytes + count_dense_bytes(2))),
         ("clients", clients / servers * (reply_bytes + mailbox_bytes)),
     ]);

@@ -189,8 +189,11 @@ impl FetchScheme {
     /// Returns the demand that the fetch `id` announces for the next scheduled polls of its mailbox.
     pub fn get_next_demand(&self, id: SubmissionId, header: &FetchHeader) -> Demand {
         let LongRequest { size, niceness } = header.request;
-        let cost = self.get_fetch_cost(u64::from(size) * REQUEST_UNIT_ENTRIES, header.max_width);
-        Demand::new(SubmissionId { round: get_next_poll_round(id), ..id }, cost, niceness)
+        let next_id = SubmissionId { round: get_next_poll_round(id), ..id };
+        // A width below the scheduled one follows from evidence, which lasts.
+        let is_scheduled = header.max_width >= self.get_scheduled_width(id);
+        let width = if is_scheduled { self.get_scheduled_width(next_id) } else { header.max_width };
+        Demand::new(next_id, self.get_fetch_cost(u64::from(size) * REQUEST_UNIT_ENTRIES, width), niceness)
     }
 }
 

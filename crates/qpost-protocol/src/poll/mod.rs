@@ -18,8 +18,8 @@ pub use self::admission::{
 pub use self::gateways::list_gateways;
 pub(crate) use self::scheme::MIN_SHORT_SELECTOR_LENGTH;
 pub use self::scheme::{
-    FetchHeader, FetchScheme, FetchWidth, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length, get_next_poll_round,
-    is_poll_scheduled,
+    FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, LONG_POLL_ELEMENTS, PollBatch, derive_selector_length,
+    get_next_poll_round, is_poll_scheduled,
 };
 use crate::codec::hash_value;
 use crate::epoch::Epoch;

@@ -26,6 +26,8 @@ pub(crate) const MIN_SHORT_SELECTOR_LENGTH: usize = 120;
 const MAX_SHORT_SELECTOR_LENGTH: usize = 460;
 /// One entry of a short window in this many is reserved for pages.
 const ENTRIES_PER_PAGE: u64 = 20;
+/// A mailbox reads half rows in one of this many passes, since far fewer than t servers can alter whole rows unnoticed.
+pub const HALF_ROW_PERIOD: u64 = 3;
 
 /// The columns of a batch. More columns cost fewer bytes, and leave fewer surplus shares to correct wrong ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -221,6 +223,14 @@ impl FetchScheme {
         let has_whole_rows =
             self.code.get_group_count() == 1 && self.get_whole_holder_count(self.threshold) <= self.holder_count;
         if has_whole_rows { FetchWidth::Whole } else { FetchWidth::Half }
+    }
+
+    /// Returns the widest batches that the fetch `id` asks for. A repetition has those of its scheduled polls, and every round
+    /// has the same mix.
+    pub fn get_scheduled_width(&self, id: SubmissionId) -> FetchWidth {
+        let pass_index = get_next_poll_round(id).wrapping_add(u64::from(id.client.0)) / PASS_ROUNDS;
+        let is_half = self.get_max_width() == FetchWidth::Whole && pass_index.is_multiple_of(HALF_ROW_PERIOD);
+        if is_half { FetchWidth::Half } else { FetchWidth::Whole }
     }
 
     /// Returns the width of the fetch with `header`, in an attempt that answers whole rows if `is_whole`.

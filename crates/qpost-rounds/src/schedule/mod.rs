@@ -230,7 +230,8 @@ impl Schedule {
         let has_previous_pass = is_repetition && round.is_multiple_of(PASS_ROUNDS);
         let mut window = Window { end: self.version, depth, phase, has_previous_pass, ..Window::default() };
         window.substitution = self.choose_substitution(&scheme.levels, round, window.get_pass(round));
-        let mut header = FetchHeader { window, max_width: inputs.max_width, has_all_sums, ..FetchHeader::default() };
+        let max_width = inputs.max_width.min(scheme.get_scheduled_width(inputs.get_id()));
+        let mut header = FetchHeader { window, max_width, has_all_sums, ..FetchHeader::default() };
         self.add_lagging_rows(inputs, &mut header);
         self.request_routine_sweep(inputs, &mut header);
         header.window.pages = self.table.choose_pages(&header.window, self.first_row);

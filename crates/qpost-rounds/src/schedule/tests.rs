@@ -258,9 +258,15 @@ fn refused_client_sends_short_fetches_whose_lagging_rows_do_not_age() {
     assert_eq!(list_indices(&headers, is_dense), Vec::from_iter((2..29).step_by(2)));
     // The sweep ends when the last row of the absence expires. Only routine ones follow.
     let (swept, later) = headers[1999..].split_at(RETENTION_ROUNDS as usize - 1999 - 299);
+    let is_routine = |FetchHeader { window, request, .. }: &FetchHeader| {
+        let first_row = window.end - RETENTION_ROUNDS * ROUND_ROWS;
+        let routine = add_routine_sweep(&levels, Window::from_end(window.end), first_row);
+        request.niceness == ROUTINE_NICENESS
+            && window.count_lagging_entries(&levels) == routine.count_lagging_entries(&levels)
+    };
     assert!(
         swept.iter().all(|header| header.is_mailbox_only || is_sweep(header))
-            && later.iter().all(|header| !header.window.is_long() || header.request.niceness == ROUTINE_NICENESS)
+            && later.iter().all(|header| !header.window.is_long() || is_routine(header))
     );
 }
 
@@ -352,4 +358,47 @@ fn routine_sweep_needs_an_admitted_request_and_a_successful_previous_fetch() {
     });
     assert_eq!(list_indices(&headers, |header| header.window.is_long()), [4, 8, 12, 14]);
     assert_eq!(list_indices(&headers, |header| header.request.niceness == ROUTINE_NICENESS), [2, 4, 6, 8, 10, 12, 14]);
+}
+
+/// 37 of 450 repliers can alter whole rows without a wrong share, and no 100 can alter half rows.
+#[test]
+fn every_third_pass_of_each_mailbox_and_a_third_of_the_polls_of_each_round_have_half_rows() {
+    let mut half_counts = [0; 60];
+    for client in 0..6 {
+        let mut mailbox = Mailbox::new(0, 1);
+        mailbox.inputs.mailbox = ClientId(client);
+        mailbox.run_rounds(2, |_, _| Some(SUCCESS));
+        let headers = mailbox.run_rounds(half_counts.len(), |_, _| Some(SUCCESS));
+        let indices = list_indices(&headers, |header| header.max_width == FetchWidth::Half);
+        assert_eq!(indices.len(), 10, "client {client}: indices is {indices:?}");
+        assert!(indices.windows(2).all(|pair| pair[1] - pair[0] == 6), "client {client}: indices is {indices:?}");
+        indices.into_iter().for_each(|index| half_counts[index] += 1);
+    }
+    assert_eq!(half_counts, [1; 60]);
+}
+
+#[test]
+fn repetition_of_lost_half_rows_has_half_rows() {
+    let is_half = |header: &FetchHeader| header.max_width == FetchWidth::Half;
+    let mut mailbox = Mailbox::new(0, 1);
+    let index = list_indices(&mailbox.clone().run_rounds(6, |_, _| Some(SUCCESS)), is_half)[0];
+    let headers = mailbox.run_rounds(6, |other_index, _| (other_index != index).then_some(SUCCESS));
+    assert_eq!(list_indices(&headers, is_half), [index, index + 1]);
+}
+
+#[test]
+fn request_announces_the_cost_of_the_next_long_fetch_at_either_width() {
+    let mut mailbox = Mailbox::new(0, 1);
+    let (scheme, first_round) = (mailbox.inputs.scheme, mailbox.inputs.round);
+    let reply = ReplySummary { priority_limit: u64::MAX.to_le_bytes().into(), ..SUCCESS };
+    let headers = mailbox.run_rounds(20, |_, _| Some(reply));
+    for index in (4..18).step_by(2) {
+        let get_id = |index: usize| SubmissionId { round: first_round + index as u64, client: ClientId(0) };
+        let announced_cost = scheme.get_next_demand(get_id(index), &headers[index]).cost;
+        let cost = scheme.get_demand(get_id(index + 2), &headers[index + 2]).cost;
+        assert!(
+            cost > 0 && cost == announced_cost,
+            "index {index}: cost is {cost}, announced_cost is {announced_cost}"
+        );
+    }
 }

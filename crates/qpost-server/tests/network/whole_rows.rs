@@ -22,7 +22,7 @@ const SERVER_COUNT: u16 = 75;
 const MERGED_CLIENT_COUNT: usize = 8;
 const COLLUDERS: Range<u16> = 62..SERVER_COUNT;
 
-/// The width of each reply that server 0 has computed, by round.
+/// The width of each reply that server 0 has computed, by round, except in the passes whose half rows are scheduled.
 type Widths = Arc<Mutex<BTreeMap<Round, Vec<FetchWidth>>>>;
 
 struct WidthRecorder(Widths);
@@ -30,7 +30,9 @@ struct WidthRecorder(Widths);
 impl Observer for WidthRecorder {
     fn intercept_poll_share(&self, _: &LinkKey, context: &FetchContext, format: PollFormat, _: &mut [Fp]) {
         let width = context.scheme.get_width(&context.header, format.is_whole);
-        self.0.lock().entry(context.id.round).or_default().push(width);
+        if width != FetchWidth::Half || context.scheme.get_scheduled_width(context.id) != width {
+            self.0.lock().entry(context.id.round).or_default().push(width);
+        }
     }
 }
 
@@ -88,7 +90,8 @@ fn healthy_network_answers_whole_rows_and_half_ones_after_the_crash_of_a_fifth()
     assert_eq!(Vec::from_iter(cluster.clients.iter().map(|(_, log)| log.lock().read_texts.len())), [1, 0]);
     cluster.assert_all_read(1);
     assert_eq!(list_rounds(&widths, FetchWidth::Half), [0; 0]);
-    assert!(list_rounds(&widths, FetchWidth::Whole).len() >= 3, "widths is {widths:?}");
+    // The polls of rounds 3 and 4 have scheduled half rows.
+    assert_eq!(list_rounds(&widths, FetchWidth::Whole), [2, 5]);
     cluster.crash_servers(60..SERVER_COUNT.into());
     cluster.send_text(0, 1);
     cluster.assert_all_read(4);
@@ -140,14 +143,22 @@ fn colluders_that_endorse_whole_rows_and_withhold_them_make_clients_ask_for_half
 }
 
 #[test]
+fn colluders_that_alter_whole_rows_without_a_wrong_share_delay_mail_by_at_most_two_passes() {
+    let (mut cluster, _) = start_network(ShareMover);
+    cluster.assert_all_read(4 + 4);
+    assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn colluders_that_alter_whole_rows_without_a_wrong_share_are_detected_by_canaries() {
     let (mut cluster, widths) = start_network(ShareMover);
     cluster.simulation.run_until(120 * ROUND, || !list_rounds(&widths, FetchWidth::Half).is_empty()).unwrap();
-    let count_readers =
-        |cluster: &Cluster| cluster.clients.iter().filter(|(_, log)| !log.lock().read_texts.is_empty()).count();
-    assert_eq!(count_readers(&cluster), 0);
     assert!(cluster.servers.iter().all(|server| server.log.lock().wrong_reply_count == 0));
-    cluster.run_rounds(2);
-    assert!(count_readers(&cluster) > 0 && list_rounds(&widths, FetchWidth::Narrow).is_empty(), "widths is {widths:?}");
+    // One of the clients has detected the alteration, and so asks for half rows in every pass.
+    widths.lock().clear();
+    cluster.run_rounds(12);
+    assert!(list_rounds(&widths, FetchWidth::Half).len() >= 4, "widths is {widths:?}");
+    assert!(list_rounds(&widths, FetchWidth::Narrow).is_empty(), "widths is {widths:?}");
+    cluster.assert_all_read(0);
 }

@@ -104,7 +104,9 @@ impl ModelNetwork {
         // Their polls are scheduled in the same rounds.
         let ids = (0..SAMPLED_REQUESTS as u32)
             .map(|index| SubmissionId { round, client: ClientId(2 * index + round as u32 % 2) });
-        let requests = ids.map(|id| self.scheme.get_next_demand(id, header));
+        let requests = ids.map(|id| {
+            self.scheme.get_next_demand(id, &FetchHeader { max_width: self.scheme.get_scheduled_width(id), ..*header })
+        });
         (header.request.niceness == ROUTINE_NICENESS)
             .then(|| PriorityLimit::from_requests(requests, self.long_budget * SAMPLED_REQUESTS / polling_count))
     }

@@ -63,8 +63,10 @@ fn all_mail_of_a_mass_return_is_read_its_late_passes_yield_to_later_returns_and_
     // Only sweeps remain, until their rows expire. A fetch can differ from its request, so they slightly exceed a quarter.
     for round in RETURN_ROUND + 3000..RETURN_ROUND + RETENTION_ROUNDS {
         let admission = mass_return.1.compute_admission(round);
-        let costs = admission.demands.iter().map(|demand| demand.cost);
-        let (max_cost, total_cost) = (costs.clone().max().unwrap_or(0), costs.sum::<u64>());
+        let (demands, scheme) = (admission.demands.iter(), mass_return.0.scheme);
+        let batch_costs = (demands.clone())
+            .map(|demand| demand.cost / scheme.get_batch_count(scheme.get_scheduled_width(demand.id)) as u64);
+        let (max_cost, total_cost) = (batch_costs.max().unwrap_or(0), demands.map(|demand| demand.cost).sum::<u64>());
         assert!(
             max_cost < 23_000_000 && total_cost <= mass_return.0.long_budget * 27 / 100,
             "in round {round}, max_cost is {max_cost} and total_cost is {total_cost}"
