@@ -73,7 +73,7 @@ Each control runs weakened code, which is never part of `qpost`.
 | `tag_in_body` | A published body contains its tag. |
 | `sums_by_mail` | A client asks for all sums of its mailbox when mail waits. |
 | `second_part_by_mail` | A client asks for the second part of a reply only if it needs it. |
-| `canary_with_mail` | A canary leaves the real polls of its pair in place. |
+| `canary_with_mail` | Every pair counts as a canary, although it keeps its real polls. With one such pair, some runs had too little mail in it to change a request. |
 | `sums_by_group` | A member of a group asks for all sums of its mailbox. |
 | `announcement_after_mail` | An announcement waits for its announcer's other mail. |
 

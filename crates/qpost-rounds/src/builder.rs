@@ -294,10 +294,13 @@ impl Builder {
         // Only a client with two real polls in a pair needs the second part, so it must shape no request.
         if reply.second_part.is_none() {
             let (mailbox, width) = (self.state.get_mailbox(id.client), secrets.get_reply_width(&reply));
+            let check_canary = |index| secrets.is_canary_altered(&view.epoch, &view.keys[&id.client], &reply, index);
+            let is_canary_altered = canary_index.and_then(check_canary);
             #[cfg(feature = "lab")]
-            let canary_index = canary_index.or(rounds.has_weakness(crate::lab::Weakness::CanaryWithMail).then_some(0));
-            let is_canary_altered = canary_index
-                .and_then(|index| secrets.is_canary_altered(&view.epoch, &view.keys[&id.client], &reply, index));
+            let is_canary_altered = match rounds.has_weakness(crate::lab::Weakness::CanaryWithMail) {
+                true => (0..qpost_protocol::parameters::FETCH_CELLS).filter_map(check_canary).max(),
+                false => is_canary_altered,
+            };
             mailbox.width.record_reply(secrets.get_context(), width, reply.outcome, is_canary_altered);
             #[cfg(feature = "lab")]
             let has_cells = has_cells

@@ -17,7 +17,7 @@ pub enum Weakness {
     PollsByMail,
     /// A fetch asks for the second part of its reply only if a pair has two real polls.
     SecondPartByMail,
-    /// Every fetch has a canary, which leaves the real polls of its pair in place.
+    /// Every pair of every fetch counts as a canary, although it keeps its real polls.
     CanaryWithMail,
     /// The lagging ranges of a fetch are the rows of the waiting cells.
     WindowsByMail,
