@@ -11,3 +11,4 @@
 Other queries keep one further request per timeout, so that slow servers get no more work. None of these depends on mail.
 
 **Cost.** If its first servers are silent for 6 s, a starting client asks four at once instead of three, and then eight. A client whose epoch arrives late sends after its usual time.
+During a stall, a client asks all 16 sampled servers in each round as before, but sooner if they are slow.
