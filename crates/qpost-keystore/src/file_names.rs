@@ -16,6 +16,7 @@ pub const DOWNLOADED_FILES: &[&str] = &[
     "fence.bin",
     "offered-lineage.bin",
     "online-revocations.bin",
+    "reinstatements.bin",
     "rendezvous.bin",
     "restart.bin",
     "threshold.bin",

@@ -146,6 +146,12 @@ pub enum Rule {
     StateExclusions,
     /// A member whose epoch has ended asks for a snapshot.
     RequestSnapshotAtEpochEnd,
+    /// After a restored owner's confirmation, nobody writes until the members have had time to return their lists.
+    CollectMemberLists,
+    /// A writer uses no key of a member whose removal it knows.
+    RefuseRemovedMember,
+    /// A text to a new membership waits for the delivery of those that have first left before it.
+    DeliverOlderKeyFirst,
     /// A floor cell replaces the resend of a deleted text to a group.
     SendFloorCell,
     /// Such a text holds back the later ones until it or that cell is delivered.

@@ -59,6 +59,7 @@ pub use public_files::PublicFiles;
 use qpost_field::Fp;
 use qpost_keystore::Identity;
 use qpost_runtime::{Environment, Rng};
+pub use reinstatements::read_reinstatement_time;
 pub use request_file::{REQUEST_FILE, RequestFile};
 pub use request_state::{MailboxState, RequestState};
 pub use request_state_v1::V1RequestState;

@@ -23,6 +23,14 @@ use crate::view::View;
 
 /// Holds the revoked identifiers of the latest download, and its [`Revocations::void_order_count`].
 const VOID_COUNT_FILE: &str = "void-revocations.bin";
+/// Holds the identifier and the Unix time in each order of the latest download that reinstates a client.
+const REINSTATEMENTS_FILE: &str = "reinstatements.bin";
+
+/// Returns the Unix time in the latest downloaded order that reinstates client `id`, or 0.
+pub fn read_reinstatement_time(files: &PublicFiles, id: ClientId) -> Result<u64> {
+    let times: Option<Vec<(ClientId, u64)>> = read_replaceable_record(&files.environment, REINSTATEMENTS_FILE)?;
+    Ok(times.into_iter().flatten().filter(|entry| entry.0 == id).map(|entry| entry.1).fold(0, u64::max))
+}
 
 /// Returns the number of the ledger's orders that are accounted for in addition to one per identifier in `revoked`.
 pub fn read_void_order_count(files: &PublicFiles, revoked: &ClientSet) -> Result<usize> {
@@ -103,6 +111,15 @@ pub async fn download_order_sequence(
         if orders.len() < start_index + length {
             break;
         }
+    }
+    let times = Vec::from_iter(orders.iter().filter_map(|order| match &order.value {
+        Order::ReinstateClient(target, unix_millis) if admitted.contains(target) => Some((target.id, *unix_millis)),
+        _ => None,
+    }));
+    let write_times = move |files: &PublicFiles| write_record_file(&files.environment, REINSTATEMENTS_FILE, &times);
+    if let Err(error) = session.files.run_blocking(write_times).await {
+        tracing::warn!("cannot store {REINSTATEMENTS_FILE}: {error}");
+        return false;
     }
     *revoked = Revocations { is_restarted: revoked.is_restarted, ..replay_orders(admitted, &orders) };
     if orders.len() < target_count {

@@ -71,6 +71,9 @@ pub fn describe_obstacle(obstacle: Obstacle) -> &'static str {
         Obstacle::UndecryptedCell => {
             "mail from its owner was undecryptable, or this device was revoked, so texts wait until the owner is online"
         }
+        Obstacle::UnverifiedMembers => {
+            "its owner was restored from a backup, so texts wait until the owner is online and has learned each removal from the members"
+        }
         Obstacle::PendingChange => "texts wait until this client is online, and has the key for the current members",
     }
 }

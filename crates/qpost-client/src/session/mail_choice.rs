@@ -9,7 +9,7 @@ use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::groups::{WritePermit, seal_cell};
 use qpost_protocol::contact::{Contact, get_ledger_id};
 use qpost_protocol::{ClientId, SubmissionId};
-use qpost_rounds::{Cell, Directory, PublicFiles, View, is_mailbox_confirmed};
+use qpost_rounds::{Cell, Directory, PublicFiles, View, is_mailbox_confirmed, read_reinstatement_time};
 use qpost_runtime::Entropy;
 
 use super::cell_requests::Mail;
@@ -76,6 +76,7 @@ impl MailChoice<'_> {
     /// Returns the groups whose queued texts may leave. Members read the table's entries of the first mailbox only. After
     /// a restart, a writer must first learn which cells are lost.
     fn poll_permits(&self, records: &mut Transaction) -> Result<BTreeMap<ClientId, WritePermit>> {
+        records.apply_reinstatement(read_reinstatement_time(self.files, self.secret.get_id())?)?;
         let mut permits = BTreeMap::new();
         let may_write = self.id.client == self.secret.get_id() && self.reader.has_lineage_of(self.view);
         for group in records.list_sending_groups()?.into_iter().filter(|_| may_write) {

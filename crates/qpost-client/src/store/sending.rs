@@ -285,6 +285,10 @@ impl Transaction<'_> {
             self.start_sent_timer(id, state)?;
             if state.is_unsent() && !was_unsent {
                 self.update_resend_record(id, |record| record.resend_count += 1)?;
+                // A deleted text to a group is never resent.
+                if is_group_id(message.to_id) {
+                    self.stop_timer(crate::MessageReference::Outbox(id))?;
+                }
             }
             self.events.push(event);
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
@@ -108,10 +109,17 @@ impl Group {
         self.confirmed_epoch <= number || !is_rule_enabled!(HoldAfterConfirmation)
     }
 
+    /// Returns whether `member` is in `audience`. This client is, even if the owner has started a new membership at its return.
+    fn includes_member(&self, audience: u64, member: &Member) -> bool {
+        member.first_epoch <= audience || get_ledger_id(member.id) == self.own_id
+    }
+
     /// Returns whether every member, or everybody for the announcements, is in `audience`.
     fn includes_all_members(&self, audience: u64) -> bool {
         match self.owner {
-            Some(_) => self.is_confirmed(audience) && self.members.iter().all(|member| member.first_epoch <= audience),
+            Some(_) => {
+                self.is_confirmed(audience) && self.members.iter().all(|member| self.includes_member(audience, member))
+            }
             // A term that is no longer listed can have dismissed this announcer.
             None => self.epochs.keys().next().is_some_and(|&number| number <= audience),
         }
@@ -120,26 +128,22 @@ impl Group {
     /// Returns the newest epoch that runs in `round`, and lists exactly the present members within `audience`.
     fn find_key(&self, audience: u64, round: Round) -> Option<(u64, &Secret)> {
         let audience = if is_rule_enabled!(LimitAudience) { audience } else { u64::MAX };
-        let readers = self.members.iter().filter(|member| member.first_epoch <= audience);
+        let readers = self.members.iter().filter(|member| self.includes_member(audience, member));
         // A member that was added again rejects the later cells of its earlier keys.
         let first_number = readers.clone().map(|member| member.first_epoch).fold(0, u64::max);
         let reader_ids = BTreeSet::from_iter(readers.map(|member| member.id));
         let epochs = self.epochs.range(first_number..).rev().map(|(_, known)| known);
         let epochs = epochs.take_while(|known| known.epoch.writers.contains(&self.own_id));
-        for KnownEpoch { epoch, member_ids, has_all_member_ids, .. } in epochs {
-            let is_running =
-                epoch.rounds.start <= round && (round < epoch.rounds.end || !is_rule_enabled!(StopAtEpochEnd));
-            let is_fitting = match self.owner {
-                Some(_) => {
-                    self.is_confirmed(audience.min(epoch.number)) && *has_all_member_ids && *member_ids == reader_ids
-                }
-                None => self.includes_all_members(audience),
-            };
-            if let Some(key) = epoch.key.as_ref().filter(|_| is_running && is_fitting) {
-                return Some((epoch.number, key));
+        let is_fitting = |KnownEpoch { epoch, member_ids, has_all_member_ids, .. }: &&KnownEpoch| match self.owner {
+            Some(_) => {
+                self.is_confirmed(audience.min(epoch.number)) && *has_all_member_ids && *member_ids == reader_ids
             }
-        }
-        None
+            None => self.includes_all_members(audience),
+        };
+        // An earlier epoch can outlast this one if the retention was lowered, but no text returns to an earlier key.
+        let epoch = &epochs.filter(is_fitting).find(|known| known.epoch.rounds.start <= round)?.epoch;
+        let is_running = round < epoch.rounds.end || !is_rule_enabled!(StopAtEpochEnd);
+        Some((epoch.number, epoch.key.as_ref().filter(|_| is_running)?))
     }
 
     fn must_hold_text(&self, text: &GroupText, round: Round) -> bool {
@@ -222,6 +226,17 @@ impl Group {
         let mut texts = outgoing.iter_group_texts().filter(|text| text.is_queued && text.id <= last_id).peekable();
         let (number, key) = self.find_key(audiences.get_audience(texts.peek()?), round)?;
         let (key, first_choice) = (key.clone(), get_key_and_start(texts.peek()?));
+        // A member that was added again waits only for the earlier rows, and not for a cell to its previous membership.
+        let is_awaited = |text: GroupText| {
+            let (audience, mut members) = (audiences.get_audience(&text), self.members.iter());
+            !text.is_delivered && members.any(|member| audience < member.first_epoch && member.first_epoch <= number)
+        };
+        let first_id = texts.peek()?.id;
+        if outgoing.iter_group_texts().take_while(|text| text.id < first_id).any(is_awaited)
+            && is_rule_enabled!(DeliverOlderKeyFirst)
+        {
+            return None;
+        }
         let last_text = texts.take_while(|text| get_key_and_start(text) == first_choice).last()?;
         let start = first_choice.1.unwrap_or_else(|| {
             let (audiences, sequence) = (&mut self.writer.audiences, outgoing.get_next_sequence());

@@ -5,6 +5,7 @@
 
 mod audience;
 mod cell;
+mod member_lists;
 mod notice;
 mod owner;
 #[cfg(test)]
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cell::{CellContent, EpochStart, Omission, seal_cell};
 use self::cell::{derive_entry_key, open_cell};
+pub use self::member_lists::MemberList;
 pub use self::notice::{
     DropboxSize, GroupId, MAX_GROUP_NAME_BYTES, MAX_MEMBERS, MAX_WRITERS, Member, Notice, Reply, Snapshot,
 };
@@ -81,6 +83,8 @@ pub struct Reading<'a> {
     pub has_unread_owner_cell: bool,
     /// Whether a cell of this client to the group is not delivered.
     pub has_undelivered_text: bool,
+    /// The key of the tags of this client's [`MemberList`]s. It derives from the identity, so every backup has it.
+    pub list_key: &'a Secret,
 }
 
 /// An epoch, and what this client knows about it.
@@ -114,7 +118,7 @@ pub enum OpenedCell {
     Accepted {
         /// The parts.
         payload: Payload,
-        /// Present if its writer's messages before this sequence number were written before this client was added.
+        /// Present if its writer's messages before this sequence number were written before this client's latest addition.
         first_sequence: Option<u64>,
         /// For [`Group::handle_omissions`].
         omissions: Vec<Omission>,
@@ -136,6 +140,8 @@ pub struct Group {
     own_id: ClientId,
     /// Those of the newest epoch.
     members: Vec<Member>,
+    /// The lists of the newest snapshot, and of the earlier ones that the owner may lack, oldest first. The owner has none.
+    member_lists: Vec<MemberList>,
     epochs: BTreeMap<u64, KnownEpoch>,
     /// The number of the newest epoch, which outlasts its key.
     newest_epoch: u64,
@@ -181,6 +187,7 @@ impl Group {
             is_owner_unreachable: false,
             own_id,
             members: Vec::new(),
+            member_lists: Vec::new(),
             epochs: BTreeMap::new(),
             newest_epoch: 0,
             erased_epoch: 0,
@@ -386,10 +393,17 @@ impl Group {
         self.record_member_ids(&members, &numbers);
         let missing_epochs = self.missing_epoch.into_iter().chain(unknown_epoch).chain([recipient_state.omitted_epoch]);
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
-        if is_newest {
+        let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
+        if self.ownership.is_none() {
+            self.record_member_list(list, is_confirmed);
+            if self.membership == Membership::Joined && self.has_unverified_members() {
+                self.reply = Some(Transmission::Queued);
+            }
+        } else if is_newest {
             self.inform_former_members(&old_members, old_number);
         } else if is_late {
-            self.handle_late_members(&members, number);
+            self.handle_late_list(&list, self.own_id);
+            self.requeue_snapshots();
         }
         if self.membership == Membership::Left {
             self.forget_keys();
@@ -452,6 +466,20 @@ impl Group {
         Watermark { retention_rounds: if is_final { 0 } else { watermark.retention_rounds }, ..watermark }
     }
 
+    /// Returns the row before which `writer` can have a text for an earlier membership of this client, or 0 if it has had none.
+    pub fn find_earlier_membership_end(&self, writer: ClientId) -> u64 {
+        let first_epoch = self.iter_keys(writer).next().map_or(0, |(known, _)| known.first_member_epoch);
+        let numbers = self.iter_keys(writer).map(|(known, _)| known.epoch.number).chain(self.missing_epoch);
+        let last_number =
+            numbers.filter(|&number| number < first_epoch && is_rule_enabled!(AwaitEarlierMembership)).max();
+        last_number.map_or(0, |number| {
+            let mut interval = self.epochs.range(number + 1..first_epoch).map(|(_, known)| &known.epoch);
+            interval
+                .find(|epoch| !epoch.writers.contains(&writer))
+                .map_or(u64::MAX, |epoch| self.get_start_row(epoch.start))
+        })
+    }
+
     /// Returns whether a further epoch displaces the oldest, whose cells may not have expired.
     pub fn is_at_epoch_limit(&self) -> bool {
         self.epochs.len() >= MAX_EPOCHS
@@ -485,7 +513,7 @@ impl Group {
         self.epochs.retain(|_, known| known.epoch.key.is_none());
         self.missing_epoch = None;
         if self.ownership.is_none() {
-            self.members.clear();
+            (self.members, self.member_lists) = Default::default();
         }
     }
 
@@ -512,7 +540,8 @@ impl Group {
             _ if self.has_returned => Reply::Returned,
             _ => Reply::Joined,
         };
-        Notice::Reply { id: self.id, epoch: self.newest_epoch, reply, invitation_round: self.invitation_round }
+        let (invitation_round, earlier_list) = (self.invitation_round, self.find_earlier_list().cloned());
+        Notice::Reply { id: self.id, epoch: self.newest_epoch, reply, invitation_round, earlier_list }
     }
 
     /// Records what became of `submission`, if it carried a notice of this group.
@@ -555,7 +584,7 @@ impl Group {
         }
     }
 
-    /// Records that this client is revoked. If it is reinstated, it writes nothing until the owner has said whether it was removed.
+    /// Records that this client is revoked, or has been. Once it is reinstated, it writes nothing until the owner has said whether it was removed.
     pub fn handle_own_revocation(&mut self) {
         if let Some(owner) = self.owner.filter(|_| self.ownership.is_none() && is_rule_enabled!(WaitAfterRevocation)) {
             self.handle_undecrypted_cell(owner, u64::MAX);
@@ -573,7 +602,12 @@ impl Group {
         // Only a snapshot that follows this client's reinstatement counts.
         self.undecrypted_row =
             self.undecrypted_row.map(|row| if row == u64::MAX { reading.size.row_count } else { row });
-        if self.owner.is_some() && self.membership == Membership::Joined {
+        let is_collection_round = self.is_collecting_lists() && reading.round > self.reading_round;
+        if let Some(ownership) = &mut self.ownership {
+            ownership.list_key = Some(reading.list_key.clone());
+            ownership.collection_round_count += u64::from(is_collection_round);
+        }
+        if self.owner.is_some() && (self.membership == Membership::Joined || self.is_collecting_lists()) {
             self.reading_round = self.reading_round.max(reading.round);
         }
         let is_final = self.missing_epoch.is_some()
@@ -701,7 +735,7 @@ impl Group {
     /// Decrypts and authenticates the `body` in `row` that the entry of submission `id` has named. Its writer has `link_key`.
     pub fn open_cell(&self, id: SubmissionId, link_key: &ExchangeKey, row: u64, body: &[Fp]) -> Option<OpenedCell> {
         let writer = id.client;
-        let (known, CellContent { start, mut payload, mut omissions }) =
+        let (known, CellContent { start, payload, mut omissions }) =
             self.iter_keys(writer).find_map(|(known, key)| Some((known, open_cell(key, id, link_key, body)?)))?;
         let mut later_epochs = self.epochs.range(known.epoch.number..).map(|(_, later)| &later.epoch);
         if later_epochs.any(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row)
@@ -709,17 +743,8 @@ impl Group {
         {
             return Some(OpenedCell::Rejected);
         }
-        // A client that was added again can still read a predecessor from its earlier membership.
-        let keys = self.iter_keys(writer).filter(|_| is_rule_enabled!(AwaitEarlierMembership));
-        let earlier_key = self.missing_epoch.filter(|&number| number < known.first_member_epoch);
-        let first_epochs = keys.map(|(other, _)| other.first_member_epoch).chain(earlier_key.map(|_| 0));
-        let first_epoch = first_epochs.fold(known.first_member_epoch, u64::min);
-        let is_first = start.previous_epoch.is_none_or(|number| number < first_epoch);
+        let is_first = start.previous_epoch.is_none_or(|number| number < known.first_member_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);
-        if start.previous_epoch.is_some_and(|number| number < known.first_member_epoch) {
-            // No text from before this membership is resent to this client.
-            payload.raise_floor(start.sequence);
-        }
         omissions.retain(|omission| omission.epoch < known.first_member_epoch && !self.has_keys_since(omission.epoch));
         Some(OpenedCell::Accepted { payload, first_sequence, omissions })
     }

@@ -10,6 +10,7 @@ use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
+use super::member_lists::{ListTag, MemberList};
 use crate::messages::{MAX_NOTICE_BYTES, TimerSetting};
 
 /// The most members of a group, besides its owner.
@@ -79,6 +80,9 @@ pub struct Snapshot {
     /// It follows the encoding of the notice.
     #[serde(skip)]
     pub recipient_state: RecipientState,
+    /// The numbers of the `epochs` that have ended the recipient's right to write. [`Notice::into_bytes`] omits only their keys.
+    #[serde(skip)]
+    pub exclusion_numbers: Vec<u64>,
 }
 
 /// What a snapshot states about its recipient. One of release 0.4.0 has the default.
@@ -92,6 +96,8 @@ pub struct RecipientState {
     pub omitted_epoch: u64,
     /// The latest epoch that a restored owner has started without knowing all earlier ones, or 0.
     pub confirmed_epoch: u64,
+    /// That of the members, with which the recipient can return those to the owner.
+    pub list_tag: ListTag,
 }
 
 /// The answer of a member that has accepted the invitation.
@@ -123,6 +129,9 @@ pub enum Notice {
         /// The highest [`RecipientState::invitation_round`] that the member knows. It follows the encoding of the notice.
         #[serde(skip)]
         invitation_round: Round,
+        /// A list that the owner may lack. It follows `invitation_round`.
+        #[serde(skip)]
+        earlier_list: Option<MemberList>,
     },
 }
 
@@ -146,14 +155,18 @@ impl Notice {
         loop {
             let bytes = match &self {
                 Self::Snapshot(snapshot) => encode(&(&self, snapshot.recipient_state)),
-                Self::Reply { invitation_round, .. } => encode(&(&self, invitation_round)),
+                Self::Reply { invitation_round, earlier_list, .. } => encode(&(&self, invitation_round, earlier_list)),
             };
             match &mut self {
-                Self::Snapshot(Snapshot { epochs, recipient_state, .. })
+                Self::Snapshot(Snapshot { epochs, recipient_state, exclusion_numbers, .. })
                     if bytes.len() > MAX_NOTICE_BYTES || epochs.len() > MAX_EPOCHS =>
                 {
                     let index = epochs.iter().position(|epoch| epoch.key.is_some()).unwrap_or(0);
-                    recipient_state.omitted_epoch = recipient_state.omitted_epoch.max(epochs.remove(index).number);
+                    let epoch = epochs.remove(index);
+                    recipient_state.omitted_epoch = recipient_state.omitted_epoch.max(epoch.number);
+                    if epoch.key.is_some() && exclusion_numbers.contains(&epoch.number) {
+                        epochs.insert(index, GroupEpoch { key: None, rounds: 0..0, ..epoch });
+                    }
                 }
                 _ => return bytes,
             }
@@ -171,7 +184,9 @@ impl Notice {
             }
             Self::Snapshot(snapshot) => snapshot.recipient_state = decode(rest).ok()?,
             Self::Reply { .. } if rest.is_empty() => {}
-            Self::Reply { invitation_round, .. } => *invitation_round = decode(rest).ok()?,
+            Self::Reply { invitation_round, earlier_list, .. } => {
+                (*invitation_round, *earlier_list) = decode(rest).ok()?
+            }
         }
         Some(notice).filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))
     }

@@ -8,6 +8,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::member_lists::{MemberList, compute_list_tag, count_reply_rounds};
 use super::notice::{
     DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, RecipientState, Reply, Snapshot,
 };
@@ -138,8 +139,12 @@ pub(super) struct Ownership {
     pub restored_change_count: Option<usize>,
     /// Whether a snapshot of that original may be unread.
     pub has_unread_snapshot: bool,
-    /// Whether the user has closed the group, and the texts that were queued by then still leave.
+    /// Whether the user has closed the group, and the texts that were queued by then leave until the closing epoch.
     pub is_sending_last_texts: bool,
+    /// See [`Reading::list_key`].
+    pub list_key: Option<Secret>,
+    /// The rounds in which it has been online, and has waited for the replies to its confirmation.
+    pub collection_round_count: u64,
 }
 
 impl Ownership {
@@ -160,7 +165,17 @@ impl Ownership {
 
     pub fn handle_restore(&mut self) {
         self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
-        (self.has_unread_snapshot, self.is_sending_last_texts) = (true, false);
+        (self.has_unread_snapshot, self.is_sending_last_texts, self.collection_round_count) = (true, false, 0);
+    }
+
+    /// Awaits a further reply of each member, and repeats each notice of a removal, because the original can have added its recipient
+    /// again.
+    fn start_list_collection(&mut self) {
+        self.collection_round_count = 0;
+        for delivery in self.deliveries.values_mut() {
+            (delivery.transmission, delivery.has_joined, delivery.informed_row_count) =
+                (Transmission::Queued, false, None);
+        }
     }
 
     /// Replaces the state of the backup, whose newest epoch is `old_number`, with that of a snapshot which the original has sent to
@@ -435,16 +450,46 @@ impl Group {
         }
     }
 
-    /// Applies the `members` of the original's epoch `number`, which this restored owner has read after a later one. That one can be
-    /// its own, and must not undo a removal.
-    pub(super) fn handle_late_members(&mut self, members: &[Member], number: u64) {
-        for Member { id, first_epoch, .. } in self.members.clone() {
-            if first_epoch <= number && id != self.own_id && members.iter().all(|member| member.id != id) {
-                self.queue_removal(QueuedChange::Departure { id, epoch: number });
-            }
+    /// Applies a `list` of the original, which this restored owner has got from `holder` after a later epoch. That one can be its own,
+    /// and must not undo a removal, unless the user has invited that member since.
+    pub(super) fn handle_late_list(&mut self, list: &MemberList, holder: ClientId) {
+        let (epoch, own_id, old_members) = (list.epoch, self.own_id, self.members.clone());
+        // An earlier list does not end a membership that has followed it.
+        for member in &mut self.members {
+            let listed = list.members.iter().find(|listed| listed.id == member.id);
+            member.first_epoch = member.first_epoch.max(listed.map_or(0, |listed| listed.first_epoch));
         }
-        self.inform_former_members(members, number);
-        self.requeue_snapshots();
+        if self.members != old_members && !self.is_collecting_lists() {
+            self.requeue_snapshots();
+        }
+        let is_removed = |member: &Member| member.id != own_id && list.excludes_member(member, holder);
+        for Member { id, .. } in self.members.clone().into_iter().filter(is_removed) {
+            let invitation = self.ownership.as_ref().and_then(|ownership| ownership.invitations.get(&id));
+            self.queue_removal(match invitation.is_some_and(|invitation| invitation.round > epoch) {
+                true => QueuedChange::Return { id, epoch },
+                false => QueuedChange::Departure { id, epoch },
+            });
+        }
+        self.inform_former_members(&list.members, epoch);
+    }
+
+    /// Applies the `list` in a reply of `sender`, if this client has issued it.
+    pub fn handle_earlier_list(&mut self, sender: ClientId, list: &MemberList) {
+        let key = self.ownership.as_ref().and_then(|ownership| ownership.list_key.as_ref());
+        if list.epoch < self.newest_epoch && key.is_some_and(|key| list.is_authentic(key, self.id)) {
+            self.handle_late_list(list, sender);
+        }
+    }
+
+    /// Returns whether a member of the confirmed list has not replied, and still has time for that.
+    fn is_awaiting_replies(&self, epoch_rounds: u64) -> bool {
+        let Some(ownership) = self.ownership.as_ref().filter(|_| self.is_collecting_lists()) else { return false };
+        // A member that an earlier list has removed can know of its later addition.
+        let mut changes = ownership.changes.clone();
+        changes.retain(|change| !matches!(*change, QueuedChange::Departure { epoch, .. } if epoch < self.newest_epoch));
+        let is_awaited = |member: &Member| member.first_epoch <= self.newest_epoch && !self.has_joined(member.id);
+        ownership.collection_round_count < count_reply_rounds(self.members.len(), epoch_rounds)
+            && apply_changes(&self.members, &changes, u64::MAX).iter().any(is_awaited)
     }
 
     /// Returns the start of the epochs up to the newest that are known not to list `id`.
@@ -464,12 +509,13 @@ impl Group {
         let writer_count = self.epochs.values().map(|known| known.epoch.writers.len()).fold(0, usize::max);
         let capacity = MIN_SNAPSHOT_EPOCHS * (MAX_WRITERS + 1 + EPOCH_OVERHEAD_WRITERS);
         let max_epoch_count = capacity / (writer_count + EPOCH_OVERHEAD_WRITERS) - RESERVED_EPOCHS;
+        let (is_awaiting_replies, may_lack_epoch) =
+            (self.is_awaiting_replies(reading.epoch_rounds), self.may_lack_epoch());
         let Some(ownership) = &mut self.ownership else { return };
-        ownership.is_sending_last_texts &= reading.has_undelivered_text;
-        let is_closing = self.membership == Membership::Left && !ownership.is_sending_last_texts;
+        let is_closing =
+            self.membership == Membership::Left && !(ownership.is_sending_last_texts && reading.has_undelivered_text);
         ownership.has_unread_snapshot = ownership.restored_change_count.is_some() && reading.has_unread_owner_cell;
-        // The original's snapshots expire later than the epoch before them ends.
-        if is_closing || (!ownership.has_unread_snapshot && !self.is_epoch_ended && self.undecrypted_row.is_none()) {
+        if is_closing || (!ownership.has_unread_snapshot && !may_lack_epoch) {
             ownership.restored_change_count = None;
         }
         if is_closing {
@@ -483,8 +529,9 @@ impl Group {
         // The retention can have been lowered since the start of the newest epoch.
         let end_round = self.epochs.get(&self.newest_epoch).filter(|_| !self.is_epoch_ended);
         let end_round = end_round.map_or(0, |known| known.epoch.rounds.end.min(known.epoch.number + epoch_rounds));
-        let is_renewal = ownership.changes.is_empty() && !is_closing;
+        let is_renewal = ownership.changes.is_empty() && !is_closing && self.confirmed_epoch < self.newest_epoch;
         if ownership.restored_change_count.is_some()
+            || (is_awaiting_replies && !is_closing)
             || (ownership.undelivered_epoch_count.min(self.epochs.len()) >= max_epoch_count && !is_removal)
             || (is_closing && !is_all_delivered && self.epochs.contains_key(&self.newest_epoch))
             || (self.members.is_empty() && ownership.changes.is_empty())
@@ -499,9 +546,11 @@ impl Group {
                 self.writer.audiences.unsent.entry(id).or_default().0 = number;
             }
         }
+        ownership.is_sending_last_texts &= !is_closing;
         let members = if is_closing { Vec::new() } else { apply_changes(&self.members, &changes, number) };
         if self.confirmed_epoch > number {
             (self.confirmed_epoch, self.missing_epoch) = (number, Some(number - 1));
+            ownership.start_list_collection();
         }
         if has_removal(&self.members, &members) || self.confirmed_epoch == number {
             ownership.removal_epoch = number;
@@ -528,7 +577,9 @@ impl Group {
     /// Returns whether the client `id` may write under a key that a removed client has, until `delivery` is complete.
     fn is_urgent(&self, id: ClientId, delivery: &Delivery) -> bool {
         let removal_epoch = self.ownership.as_ref().map_or(0, |ownership| ownership.removal_epoch);
-        delivery.informed_row_count.is_none() && !delivery.is_suspended && self.is_writer_before(id, removal_epoch)
+        // Any client can be a writer of an epoch that a confirmation has skipped.
+        let may_write = self.is_writer_before(id, removal_epoch) || self.epochs.contains_key(&self.confirmed_epoch);
+        delivery.informed_row_count.is_none() && !delivery.is_suspended && may_write
     }
 
     /// Returns whether a restore of this client would learn of its newest epoch. No other cell has that key until then.
@@ -588,6 +639,9 @@ impl Group {
         let (mut removal, mut recipient_state, mut epochs) = (None, RecipientState::default(), BTreeMap::new());
         let member = self.members.iter().find(|member| member.id == recipient);
         if let Some(ownership) = &mut self.ownership {
+            if let Some(key) = ownership.list_key.as_ref().filter(|_| member.is_some()) {
+                recipient_state.list_tag = compute_list_tag(key, self.id, self.newest_epoch, &self.members);
+            }
             if let Some(delivery) = ownership.deliveries.get_mut(&recipient) {
                 (removal, recipient_state.omitted_epoch) = (delivery.removal, delivery.last_epoch);
                 (delivery.transmission, delivery.round) = (Transmission::Submitted(submission), Some(submission.round));
@@ -601,6 +655,11 @@ impl Group {
             let exclusions = exclusions.filter(|_| is_rule_enabled!(StateExclusions));
             epochs.extend(exclusions.map(|&(number, start)| (number, create_removal_epoch(number, start))));
         }
+        // The recipient can have been a writer of an epoch that the confirmation has skipped.
+        let confirmed = self.epochs.get(&self.confirmed_epoch).map(|known| &known.epoch);
+        let confirmed = confirmed.filter(|epoch| !epoch.writers.contains(&get_ledger_id(recipient)));
+        epochs.extend(confirmed.map(|epoch| (epoch.number, create_removal_epoch(epoch.number, epoch.start))));
+        let exclusion_numbers = Vec::from_iter(epochs.keys().copied());
         for (&number, known) in self.epochs.iter().filter(|(_, known)| known.epoch.key.is_some()) {
             let is_listed = known.member_ids.contains(&recipient);
             let is_sent = member.is_some_and(|member| {
@@ -623,23 +682,27 @@ impl Group {
         }
         let (members, epochs) = (member.map_or(Vec::new(), |_| self.members.clone()), epochs.into_values().collect());
         let (name, timer) = (self.name.clone(), Default::default());
-        Notice::Snapshot(Snapshot { id: self.id, name, members, epochs, timer, recipient_state })
+        Notice::Snapshot(Snapshot { id: self.id, name, members, epochs, timer, recipient_state, exclusion_numbers })
     }
 
     /// Applies the `reply` of `sender`, which knows epoch `number` and the invitation of `invitation_round`.
     pub fn handle_reply(&mut self, sender: ClientId, (number, invitation_round): (u64, Round), reply: Reply) {
         let member = self.members.iter().find(|member| member.id == sender).copied();
         // The reply can precede a removal and a new invitation.
-        let is_current = member.is_some_and(|member| member.first_epoch <= number);
+        let is_current = member.is_some_and(|member| member.first_epoch <= number)
+            && (number >= self.newest_epoch || !self.is_collecting_lists());
         let removal = member.is_none().then(|| self.get_removal_start(sender));
         let Some(ownership) = self.ownership.as_mut().filter(|_| sender != self.own_id) else { return };
         // The sender has applied every exclusion up to its newest epoch. A removed one can be restored from before the latest.
+        let mut lacks_exclusion = false;
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
+            lacks_exclusion = exclusions.last().is_some_and(|exclusion| exclusion.0 > number);
             exclusions.drain(..exclusions.partition_point(|exclusion| exclusion.0 <= number).saturating_sub(1));
         }
-        // A removed client that answers an invitation has not applied the notice of its removal.
+        // A removed client that answers an invitation has not applied the notice of its removal. One that has left needs it to
+        // learn which of its texts were rejected.
         let is_uninformed = member.is_none() || !ownership.deliveries.contains_key(&sender);
-        if reply == Reply::Outdated || (reply != Reply::Left && is_uninformed) {
+        if reply == Reply::Outdated || (is_uninformed && (reply != Reply::Left || lacks_exclusion)) {
             let delivery = ownership.deliveries.entry(sender).or_insert(Delivery { removal, ..Delivery::REPEATED });
             delivery.transmission = Transmission::Queued;
         }
@@ -659,7 +722,8 @@ impl Group {
     /// Returns the snapshots that must still be submitted, and those that are not delivered.
     pub(super) fn count_pending_snapshots(&self) -> [usize; 2] {
         let Some(ownership) = &self.ownership else { return [0; 2] };
-        if ownership.has_changes() || (self.membership == Membership::Left && !self.members.is_empty()) {
+        let is_closing = self.membership == Membership::Left && !self.members.is_empty();
+        if ownership.has_changes() || is_closing || self.is_collecting_lists() {
             return [self.list_members().len().max(self.members.len()); 2];
         }
         [Delivery::is_queued, Delivery::is_pending]

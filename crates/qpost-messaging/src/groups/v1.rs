@@ -10,7 +10,7 @@ use serde::Deserialize;
 use super::audience::TextRange;
 use super::owner::{Delivery, Ownership, QueuedChange};
 use super::writer::Barrier;
-use super::{Change, DropboxSize, EpochStart, Group, GroupEpoch, GroupId, KnownEpoch, Member, Membership};
+use super::{Change, DropboxSize, EpochStart, Group, GroupEpoch, GroupId, KnownEpoch, Member, MemberList, Membership};
 use crate::messages::{MessageId, Transmission};
 
 /// Converts to a [`Group`].
@@ -99,6 +99,10 @@ impl From<V1Group> for Group {
             ownership: old.ownership.map(|ownership| ownership.convert(old.newest_epoch, is_closed)),
             ..Self::new(old.id, old.name, old.own_id, old.owner)
         };
+        if group.ownership.is_none() && !is_closed {
+            group.member_lists =
+                vec![MemberList { epoch: old.newest_epoch, members: old.members.clone(), tag: [0; 16] }];
+        }
         let numbers = group.list_key_numbers();
         group.record_member_ids(&old.members, &numbers);
         group.erased_epoch = numbers.first().map_or(0, |number| number.saturating_sub(1));

@@ -34,12 +34,14 @@ pub enum Obstacle {
     UndecryptedCell,
     /// This owner has yet to start the epoch of a change, or to read its original's snapshots.
     PendingChange,
+    /// A restored owner has yet to compare its list with those of the members, which can show a removal.
+    UnverifiedMembers,
 }
 
 impl Obstacle {
     /// Returns whether it ends without the user once the owner is online.
     pub fn is_transient(self) -> bool {
-        matches!(self, Self::EpochEnded | Self::RevokedMember | Self::UndecryptedCell | Self::PendingChange)
+        !matches!(self, Self::NotMember | Self::NotWriter | Self::OwnerUnreachable | Self::UnconfirmedMembers)
     }
 }
 
@@ -104,14 +106,21 @@ impl Group {
 
     /// Returns whether this owner has yet to apply a change, or to learn of its original's.
     pub(super) fn is_change_pending(&self) -> bool {
-        self.ownership.as_ref().is_some_and(|owner| owner.has_changes() || owner.restored_change_count.is_some())
+        let is_pending = |owner: &super::Ownership| owner.has_changes() || owner.restored_change_count.is_some();
+        self.ownership.as_ref().is_some_and(|owner| is_pending(owner) || self.confirmed_epoch > self.newest_epoch)
+    }
+
+    /// Returns whether the original of this owner can have started an epoch whose snapshot has expired, is undecryptable, or was lost
+    /// in a restart. A snapshot expires later than the epoch before it ends.
+    pub(super) fn may_lack_epoch(&self) -> bool {
+        let has_restart = self.row_writers.find_first_later_row(self.get_newest_start().lineage).is_some();
+        self.is_epoch_ended || self.undecrypted_row.is_some() || has_restart
     }
 
     /// Returns whether this restored owner has read all that it can, and may still lack a change.
     pub(super) fn needs_confirmation(&self) -> bool {
-        let is_uncertain = self.is_epoch_ended || self.undecrypted_row.is_some();
         let is_caught_up = |owner: &super::Ownership| !owner.has_unread_snapshot;
-        is_uncertain
+        self.may_lack_epoch()
             && self.ownership.as_ref().is_some_and(|owner| owner.restored_change_count.is_some() && is_caught_up(owner))
     }
 
@@ -130,6 +139,7 @@ impl Group {
         let obstacles = [
             (self.is_owner_unreachable, Obstacle::OwnerUnreachable),
             (self.needs_confirmation(), Obstacle::UnconfirmedMembers),
+            (self.has_unverified_members(), Obstacle::UnverifiedMembers),
             (self.is_change_pending(), Obstacle::PendingChange),
             (self.is_epoch_ended && is_rule_enabled!(StopAtEpochEnd), Obstacle::EpochEnded),
             (has_revoked_member && is_rule_enabled!(WaitForRevokedMember), Obstacle::RevokedMember),

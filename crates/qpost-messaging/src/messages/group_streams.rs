@@ -13,6 +13,9 @@ use super::{
 use crate::rules::is_rule_enabled;
 use crate::{Arrival, Watermark};
 
+/// Replaces the predecessor of a writer's first message to a membership. No message has it.
+const EARLIER_MEMBERSHIP_ID: MessageId = MessageId(0);
+
 /// What the choice of a key needs of a message.
 pub(crate) struct GroupText {
     pub id: MessageId,
@@ -22,6 +25,7 @@ pub(crate) struct GroupText {
     pub sequence: Option<u64>,
     pub sent_unix_millis: u64,
     pub is_queued: bool,
+    pub is_delivered: bool,
     /// Its delivered parts are in earlier rows.
     pub row_count: u64,
 }
@@ -68,7 +72,8 @@ impl Outgoing {
             };
             let row_count = message.parts.iter().filter_map(|part| part.find_row_count()).fold(0, u64::max);
             let (outbox_id, is_queued) = (message.outbox_id, message.is_queued());
-            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, row_count }
+            let is_delivered = message.get_stage() == Stage::Delivered;
+            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, is_delivered, row_count }
         })
     }
 
@@ -178,17 +183,9 @@ impl Outgoing {
     }
 }
 
-impl Payload {
-    /// Raises the floor to the message with `sequence`, if this payload has its header.
-    pub(crate) fn raise_floor(&mut self, sequence: u64) {
-        let part =
-            self.parts.iter().find(|part| part.header.as_ref().is_some_and(|header| header.sequence == sequence));
-        self.floor = self.floor.max(part.map(|part| part.id).unwrap_or_default());
-    }
-}
-
 impl Incoming {
-    /// Records the parts of a group's cell. No message before `first_sequence` is missing. `find_entry` reads the history.
+    /// Records the parts of a group's cell. No message before `first_sequence` is missing, but its successor waits for
+    /// [`Self::pass_earlier_membership`]. `find_entry` reads the history.
     pub fn handle_group_payload<E>(
         &mut self,
         mut payload: Payload,
@@ -196,13 +193,19 @@ impl Incoming {
         arrival: Arrival,
         find_entry: impl Fn(MessageId) -> Result<Option<HistoryEntry>, E>,
     ) -> Result<Vec<Action>, E> {
-        let mut history = History::new();
+        let (mut history, latest_id) = (History::new(), self.position.latest.map(|(id, _)| id));
         for part in &mut payload.parts {
-            if let Some(header) = part.header.as_mut().filter(|header| Some(header.sequence) <= first_sequence) {
-                header.previous_id = None;
-            }
             for id in [part.id].into_iter().chain(part.header.as_ref().and_then(|header| header.previous_id)) {
                 history.extend(find_entry(id)?.map(|entry| (id, entry)));
+            }
+            let Some(header) = &mut part.header else { continue };
+            let is_cancelled = |id| header.cancelled_ids.iter().any(|range| range.contains_id(id));
+            // A message that replaces a shown one has the same predecessor, whose absence that one has reported.
+            if header.previous_id < latest_id && latest_id.is_some_and(is_cancelled) {
+                header.previous_id = None;
+            } else if Some(header.sequence) <= first_sequence {
+                header.previous_id =
+                    header.previous_id.map(|id| if history.contains_key(&id) { id } else { EARLIER_MEMBERSHIP_ID });
             }
         }
         self.position.next_sequence = self.position.next_sequence.max(first_sequence.unwrap_or(0));
@@ -210,6 +213,19 @@ impl Incoming {
         // A writer does not resend a predecessor that has expired unread, so an absence must not delay the timeout.
         let arrival = Arrival { round: arrival.round.min(payload.round), ..arrival };
         Ok(self.handle_payload(payload, arrival, &history, &mut Receipts::default()))
+    }
+
+    /// Lets the first message of a membership be shown without a gap, unless `watermark` has an earlier unread row before `end_row`,
+    /// which can have a message to the previous membership. It precedes each [`Self::poll_group_messages`].
+    pub fn pass_earlier_membership(&mut self, watermark: Option<Watermark>, end_row: u64) {
+        let pending_row = watermark.and_then(|watermark| watermark.lowest_pending_row).filter(|&row| row < end_row);
+        for message in
+            self.complete.values_mut().filter(|message| pending_row.is_none_or(|row| row > message.arrival.row))
+        {
+            if message.header.missing_id.take_if(|id| *id == EARLIER_MEMBERSHIP_ID).is_some() {
+                message.header.header.previous_id = None;
+            }
+        }
     }
 
     /// Waits for the predecessors that a restart may have lost, if it has lost the cell that stated the floor. The writer resends

@@ -115,6 +115,7 @@ impl Reader {
         }
         let directory = self.files.open_directory()?;
         let rows = self.backlog.get_first_row()..latest.row_count;
+        let list_key = self.identity.seed.0.derive_secret("member list key", &self.identity.network);
         let (mut expired_ids, rng) = (Vec::new(), &mut entropy.create_rng());
         records.update_groups(|records, id, group| {
             let scan = records.find_group_scan(id)?;
@@ -140,6 +141,7 @@ impl Reader {
                     None => false,
                 },
                 has_undelivered_text: records.has_undelivered_group_text(id)?,
+                list_key: &list_key,
             };
             let had_recent_removal = group.has_recent_removal();
             group.handle_reading(&reading, rng);

@@ -2,6 +2,7 @@
 
 use super::mailboxes::create_mailboxes;
 use super::restarts::restart_network;
+use super::servers::{sign_online_revocation, sign_reinstatement};
 use super::*;
 use crate::{GroupSummary, MemberChanges, Membership, Passphrase, restore_backup};
 
@@ -199,4 +200,84 @@ fn newcomer_is_told_of_the_text_of_an_absent_writer_that_leaves_after_its_delive
     network.leave_group(1);
     network.run_rounds(12.0);
     assert!(network.list_texts(0) == ["last report"] && network.has_loss_notice(2), "W305");
+}
+
+#[test]
+fn writer_that_was_absent_from_its_revocation_to_its_reinstatement_uses_no_key_of_a_removed_member() {
+    let mut network = start_group(3, &[1, 2]);
+    network.simulation.crash_host(network.clients[1].host);
+    network.servers.lock().client_orders.push(sign_online_revocation(ClientId(1)));
+    network.run_rounds(4.0);
+    network.change_members(0, &[], &[2]);
+    network.run_rounds(8.0);
+    assert!(!network.get_group(0).is_removal_pending);
+    network.simulation.crash_host(network.clients[0].host);
+    network.servers.lock().client_orders.push(sign_reinstatement(ClientId(1)));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(0.01);
+    network.queue_group_text(1, "secret");
+    network.run_rounds(12.0);
+    assert_eq!(network.list_states(1), [MessageState::Queued], "S530: the removed member has the key of the text");
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(16.0);
+    assert_eq!((network.get_group(1).membership, network.list_held_flags(1)), (Membership::Removed, vec![true]));
+}
+
+/// The own snapshot of the removal has expired at the restore.
+#[test]
+fn confirmation_of_a_restored_owner_lets_no_removed_member_read() {
+    let parameters = Parameters { retention_rounds: 40, ..create_parameters() };
+    let mut network = Network::with_parameters(3, parameters);
+    network.create_group(0, &[1, 2]);
+    let backup = network.call_client(0, Client::create_backup).unwrap();
+    network.change_members(0, &[], &[2]);
+    network.run_rounds(8.0);
+    [0, 2].into_iter().for_each(|index| network.simulation.crash_host(network.clients[index].host));
+    network.run_rounds(60.0);
+    let row_count = network.servers.lock().rows.len() as u64;
+    network.servers.lock().first_retained_row = row_count;
+    network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+    network.run_rounds(8.0);
+    let GroupSummary { id, obstacle, member_count, .. } = network.get_group(3);
+    assert_eq!((obstacle, member_count), (Some(crate::Obstacle::UnconfirmedMembers), 3));
+    network.call_client(3, async |client| client.confirm_members(id).await).unwrap();
+    network.run_rounds(4.0);
+    [3, 1].into_iter().for_each(|index| _ = network.queue_group_text(index, "secret"));
+    network.run_rounds(24.0);
+    network.simulation.restart_host(network.clients[2].host);
+    network.run_rounds(12.0);
+    assert_eq!([3, 1, 2].map(|index| network.list_texts(index).len()), [1, 1, 0], "L531");
+    assert_eq!(network.get_group(3).member_count, 2);
+}
+
+#[test]
+fn rejected_text_outlasts_its_lifetime_while_it_is_held() {
+    let mut network = start_group(3, &[1, 2]);
+    let (id, lifetime_seconds) =
+        (network.get_group(0).id, 12 * create_parameters().get_round_duration().as_secs() as u32);
+    network.call_client(0, async |client| client.set_lifetime_seconds(id, Some(lifetime_seconds)).await).unwrap();
+    network.run_rounds(12.0);
+    network.change_members(0, &[], &[1]);
+    network.run_rounds(1.0);
+    let outbox_id = network.queue_group_text(1, "rejected");
+    network.run_rounds(8.0);
+    let outbox = network.call_client(1, Client::list_outbox).unwrap();
+    assert!(outbox[0].delivery.is_held && outbox[0].delivery.resend_count == 1, "the text was never delivered");
+    network.run_rounds(16.0);
+    let result = network.call_client(1, async |client| client.release_message(outbox_id).await);
+    assert_eq!(network.list_held_flags(1), [true], "L600: the timer has erased a held text: {result:?}");
+}
+
+#[test]
+fn member_that_is_added_again_reports_no_text_of_the_interval_as_missing() {
+    let mut network = start_group(2, &[1]);
+    let steps: [(&[usize], &[usize], _); 3] = [(&[], &[], "before"), (&[], &[1], "interval"), (&[1], &[], "after")];
+    for (add, remove, text) in steps {
+        network.change_members(0, add, remove);
+        network.queue_group_text(0, text);
+        network.run_rounds(10.0);
+    }
+    let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
+    let texts = Vec::from_iter(inbox.iter().map(|message| (message.text.as_str(), message.missing_count)));
+    assert_eq!(texts, [("before", 0), ("after", 0)], "W602");
 }

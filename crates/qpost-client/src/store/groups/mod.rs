@@ -34,6 +34,8 @@ const SCANS: Table<(ClientId, GroupScan)> = Table::with_version(192, 1);
 const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
 /// By group: the time since which [`Group::has_expired_last_key`] has held, until the user dismisses that notice.
 const KEY_EXPIRY_TIMES: Table<u64> = Table::with_version(201, 1);
+/// The Unix time in the latest order that has reinstated this client, and that the groups know of.
+const REINSTATEMENT_TIME: Table<u64> = Table::with_version(202, 1);
 /// The number of identifiers that groups have had.
 const GROUP_COUNT: Table<u32> = Table::with_version(194, 1);
 /// Its text key encrypts [`GROUPS`]. It is replaced whenever an epoch's key is dropped.
@@ -168,6 +170,16 @@ impl Transaction<'_> {
             self.update_group(id, |records, group| function(records, id, group))?;
         }
         Ok(())
+    }
+
+    /// Stops the writing in each group if the reinstatement of `unix_millis` is new. This client can have been absent throughout its
+    /// revocation, in which it got no notice of a removal.
+    pub fn apply_reinstatement(&mut self, unix_millis: u64) -> Result<()> {
+        if unix_millis <= self.get_single(REINSTATEMENT_TIME)? {
+            return Ok(());
+        }
+        self.handle_group_event(Group::handle_own_revocation)?;
+        self.insert(REINSTATEMENT_TIME, SINGLE_KEY, &unix_millis)
     }
 
     /// Leaves or closes group `id`, and holds the texts that can no longer leave.

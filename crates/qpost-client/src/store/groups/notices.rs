@@ -69,11 +69,14 @@ impl Transaction<'_> {
     pub(in crate::store) fn record_notice(&mut self, sender: ClientId, bytes: &[u8], row: u64) -> Result<()> {
         match Notice::from_bytes(bytes) {
             Some(Notice::Snapshot(snapshot)) => self.record_snapshot(sender, snapshot, row),
-            Some(Notice::Reply { id, epoch, reply, invitation_round }) => self.handle_group_event(|group| {
-                if group.id == id {
-                    group.handle_reply(sender, (epoch, invitation_round), reply);
-                }
-            }),
+            Some(Notice::Reply { id, epoch, reply, invitation_round, earlier_list }) => {
+                self.handle_group_event(|group| {
+                    if group.id == id {
+                        group.handle_reply(sender, (epoch, invitation_round), reply);
+                        earlier_list.iter().for_each(|list| group.handle_earlier_list(sender, list));
+                    }
+                })
+            }
             None => Ok(()),
         }
     }

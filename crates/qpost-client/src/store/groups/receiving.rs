@@ -144,15 +144,18 @@ impl Transaction<'_> {
         (network, directory): (NetworkId, &Directory),
         find_watermark: impl Fn(ClientId) -> Option<Watermark>,
     ) -> Result<()> {
+        let group = self.get_group(id)?;
         for stream in self.list_values(WAITING_STREAMS, get_peer_keys(id), usize::MAX)? {
             self.update_stream(stream, |records, incoming| {
-                let (messages, mut actions) = incoming.poll_group_messages(find_watermark(get_ledger_id(stream.1)));
+                let watermark = find_watermark(get_ledger_id(stream.1));
+                incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(get_ledger_id(stream.1)));
+                let (messages, mut actions) = incoming.poll_group_messages(watermark);
                 for message in messages {
+                    let secret = group.derive_sealing_secret(network);
                     let (group, writer) = (records.get_peer(id)?.contact, records.get_peer(stream.1)?.contact);
                     let chunks = records.list_erasable(GROUP_CHUNKS, get_stream_chunk_keys(stream, message.chunks))?;
                     let bytes = Vec::from_iter(chunks.into_iter().flat_map(|(_, chunk)| chunk.bytes));
                     actions.push(Action::DiscardChunks(message.chunks));
-                    let secret = records.get_group(id)?.derive_sealing_secret(network);
                     let is_revoked = directory.get_revoked().contains(get_ledger_id(writer.id));
                     records.insert_inbox_message(&secret, (&group, &writer), is_revoked, message, &bytes)?;
                 }

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use qpost_messaging::groups::{Change, DropboxSize, Group, Reading};
+use qpost_protocol::keys::Secret;
 use qpost_protocol::row_writers::RowWriters;
 
 use super::super::groups::{GROUPS, MAX_INVITATIONS};
@@ -31,6 +32,7 @@ fn invited_client_gets_a_notice_once_its_oldest_key_is_displaced() {
 
 fn create_reading(round: Round) -> Reading<'static> {
     static ROW_WRITERS: LazyLock<RowWriters> = LazyLock::new(RowWriters::default);
+    static LIST_KEY: LazyLock<Secret> = LazyLock::new(|| Secret::from_bytes([7; 32]));
     let (size, first_line) = (DropboxSize { line_count: round, ..DropboxSize::default() }, round.saturating_sub(100));
     Reading {
         round,
@@ -42,6 +44,7 @@ fn create_reading(round: Round) -> Reading<'static> {
         epoch_rounds: 100,
         has_unread_owner_cell: false,
         has_undelivered_text: false,
+        list_key: &LIST_KEY,
     }
 }
 

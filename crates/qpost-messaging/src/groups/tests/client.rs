@@ -1,6 +1,7 @@
 //! One modelled client: the real state machines of a group, with their tables in memory.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::RngExt;
 
@@ -53,7 +54,7 @@ pub struct Client {
     sealed_messages: BTreeMap<MessageId, SealedMessage>,
     /// By the index of the text.
     pub outbox: BTreeMap<usize, (MessageId, MessageState)>,
-    /// The texts that have left `outbox`, and wait for their release, each with the round in which it was held.
+    /// The texts that have left `outbox`, and wait for their release, each with the round in which it was held, or the number of the newest epoch if that was higher.
     pub held_indices: BTreeMap<usize, Round>,
     pub inbox: Vec<ShownText>,
     /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
@@ -62,8 +63,12 @@ pub struct Client {
     pub excluded_indices: BTreeSet<usize>,
     /// The round of each notice of loss.
     pub loss_rounds: Vec<Round>,
-    /// The latest round in which a line or a cell has expired unread.
-    pub expiry_round: Option<Round>,
+    /// The texts that had a part in a line or a cell that has expired unread.
+    pub expired_indices: BTreeSet<usize>,
+    /// The members of each snapshot that it has read since it last left, by epoch.
+    pub lists: BTreeMap<u64, BTreeSet<ClientId>>,
+    /// The number of its reinstatements that its group knows of.
+    reinstatement_count: usize,
     /// The keys that it has had.
     pub keys: BTreeSet<[u8; 32]>,
     pub blocked_ids: BTreeSet<ClientId>,
@@ -93,7 +98,9 @@ impl Client {
             rejected_indices: BTreeSet::new(),
             excluded_indices: BTreeSet::new(),
             loss_rounds: Vec::new(),
-            expiry_round: None,
+            expired_indices: BTreeSet::new(),
+            lists: BTreeMap::new(),
+            reinstatement_count: 0,
             keys: BTreeSet::new(),
             blocked_ids: BTreeSet::new(),
             streams: BTreeMap::new(),
@@ -143,6 +150,7 @@ impl Client {
 
     pub fn leave_group(&mut self, round: Round) {
         self.group.iter_mut().for_each(Group::leave_group);
+        self.lists.clear();
         self.streams.values_mut().for_each(|stream| (stream.unread_lines, stream.unread_cells) = Default::default());
         self.hold_texts(round);
     }
@@ -166,9 +174,21 @@ impl Client {
             .find(|&row| network.rows.get(row as usize).is_none_or(|(id, _)| id.client == sender))
     }
 
+    /// Returns whether a snapshot whose newest epoch is `number` waits in the mailbox.
+    pub fn has_unread_snapshot(&self, network: &Network, number: u64) -> bool {
+        self.unread_notices.iter().any(|&row| {
+            let Cell::Notice { bytes, .. } = &network.rows[row as usize].1 else { return false };
+            matches!(Notice::from_bytes(bytes), Some(Notice::Snapshot(snapshot)) if snapshot.epochs.last().unwrap().number == number)
+        })
+    }
+
     /// Returns the cell of the current round.
     pub fn take_cell(&mut self, network: &Network, rng: &mut Rng) -> Option<Cell> {
         let id = SubmissionId { round: network.round, client: self.id };
+        let reinstatement_count = network.reinstated_ids.iter().filter(|&&other| other == self.id).count();
+        if std::mem::replace(&mut self.reinstatement_count, reinstatement_count) < reinstatement_count {
+            self.group.iter_mut().for_each(Group::handle_own_revocation);
+        }
         self.hold_texts(network.round);
         let cells =
             self.reading.map(|cells| OwnerCells { lowest_unread_row: self.find_unread_row(network, OWNER), ..cells });
@@ -257,6 +277,7 @@ impl Client {
             epoch_rounds: network.retention_rounds,
             has_unread_owner_cell: self.find_unread_row(network, OWNER).is_some(),
             has_undelivered_text: self.conversation.outgoing.has_undelivered_message(),
+            list_key: &LIST_KEY,
         };
         let new_lines = std::mem::replace(&mut self.size, size).line_count..size.line_count;
         let Reading { round: reading_round, commit_round, .. } = reading;
@@ -299,7 +320,7 @@ impl Client {
         group.update_audiences(outgoing);
         for index in outbox_ids.into_iter().map(|id| id as usize) {
             self.sealed_messages.remove(&self.outbox.remove(&index).unwrap().0);
-            self.held_indices.insert(index, round);
+            self.held_indices.insert(index, round.max(group.newest_epoch));
         }
         self.apply_transitions(Vec::new());
     }
@@ -317,7 +338,12 @@ impl Client {
                     self.undecrypted_row = self.undecrypted_row.max((*sender == OWNER).then_some(row));
                     senders.push(*sender);
                 }
-                (Notice::Snapshot(snapshot), Some(group)) => group.handle_snapshot(snapshot, row),
+                (Notice::Snapshot(snapshot), Some(group)) => {
+                    let ids = BTreeSet::from_iter(snapshot.members.iter().map(|member| member.id));
+                    self.lists.extend((!ids.is_empty()).then_some((snapshot.epochs.last().unwrap().number, ids)));
+                    group.handle_snapshot(snapshot, row);
+                    self.lists.retain(|_, _| group.membership != Membership::Left);
+                }
                 (Notice::Snapshot(snapshot), group) => {
                     *group = Group::from_snapshot(self.id, OWNER, snapshot);
                     if let Some((group, last_row)) = group.as_mut().zip(self.undecrypted_row.filter(|&last| last > row))
@@ -325,7 +351,8 @@ impl Client {
                         group.handle_undecrypted_cell(OWNER, last_row);
                     }
                 }
-                (Notice::Reply { epoch, reply, invitation_round, .. }, group) => {
+                (Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }, group) => {
+                    earlier_list.iter().for_each(|list| group.as_mut().unwrap().handle_earlier_list(*sender, list));
                     group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply)
                 }
             }
@@ -338,10 +365,21 @@ impl Client {
         let (Some(group), round, mut rows) = (&mut self.group, network.round, Vec::new()) else { return Vec::new() };
         let keys = group.epochs.values().filter_map(|known| known.epoch.key.as_ref());
         self.keys.extend(keys.map(|key| *key.expose_bytes()));
+        // The scan of `qpost-client` gives this notice, which its reading model tests.
+        let mut has_expiry = false;
         for (&writer, stream) in &mut self.streams {
-            let expired_count = stream.unread_lines.extract_if(..network.get_first_line(), |_| true).count()
-                + stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true).count();
-            self.expiry_round = self.expiry_round.max((expired_count > 0).then_some(round));
+            let lines = stream.unread_lines.extract_if(..network.get_first_line(), |_| true);
+            let cells = stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true);
+            let line_rows = lines.map(|line| network.commits[line as usize].rows.clone());
+            for Range { start, end } in line_rows.chain(cells.map(|(row, _)| row..row + 1)) {
+                has_expiry = true;
+                for (_, cell) in network.rows[start as usize..end as usize].iter().filter(|(id, _)| id.client == writer)
+                {
+                    if let Cell::Group { texts, .. } = cell {
+                        self.expired_indices.extend(texts);
+                    }
+                }
+            }
             for (row, cell_round) in Vec::from_iter(stream.unread_cells.extract_if(.., |_, _| rng.random_bool(0.6))) {
                 let Cell::Group { body, texts, .. } = &network.rows[row as usize].1 else {
                     panic!("row {row} has a notice")
@@ -375,8 +413,9 @@ impl Client {
                 stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
             let watermark =
                 Watermark { round, retention_rounds: u64::MAX, lowest_pending_row, lowest_scheduled_row: None };
-            let (messages, actions) =
-                stream.incoming.poll_group_messages(Some(group.adjust_watermark(writer, watermark)));
+            let watermark = Some(group.adjust_watermark(writer, watermark));
+            stream.incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(writer));
+            let (messages, actions) = stream.incoming.poll_group_messages(watermark);
             for message in messages {
                 let bytes = Vec::from_iter(stream.chunks.remove(&message.chunks).unwrap().into_values().flatten());
                 let sender = qpost_protocol::contact::Contact { id: writer, name: String::new(), message_key: [0; 32] };
@@ -391,7 +430,7 @@ impl Client {
             }
             stream.apply_actions(actions);
         }
-        self.loss_rounds.extend((group.poll_loss() || self.expiry_round == Some(round)).then_some(round));
+        self.loss_rounds.extend((group.poll_loss() || has_expiry).then_some(round));
         rows
     }
 }

@@ -20,6 +20,7 @@ use crate::messages::{
 use crate::{Arrival, REMOVED_RULE, Rule, Watermark, create_dummy_body};
 
 const SUBMISSION: SubmissionId = SubmissionId { round: 7, client: ClientId(1) };
+static LIST_KEY: LazyLock<Secret> = LazyLock::new(|| Secret::from_bytes([7; 32]));
 
 fn get_link_secret(id: ClientId) -> ExchangeSecret {
     IdentitySeed(Secret::from_bytes([id.0 as u8; 32])).get_link_secret()
@@ -107,6 +108,7 @@ fn create_reading(round: Round) -> Reading<'static> {
         epoch_rounds: 1 << 20,
         has_unread_owner_cell: false,
         has_undelivered_text: false,
+        list_key: &LIST_KEY,
     }
 }
 
@@ -123,7 +125,8 @@ fn create_largest_group(first_id: u32, rng: &mut Rng) -> Group {
 
 #[test]
 fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_removals() {
-    for writer_count in [1, 10, 25, MAX_WRITERS as u32] {
+    for (writer_count, expected_epoch_count) in [(1, 22), (10, 16), (25, 11), (MAX_WRITERS as u32, MIN_SNAPSHOT_EPOCHS)]
+    {
         let rng = &mut Rng::seed_from_u64(2);
         let (mut group, mut rounds) = (create_largest_group(60_000, rng), (1 << 27)..);
         let demote_member = |index| Change::Add { id: ClientId(60_001 + index), is_writer: false };
@@ -138,7 +141,7 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
             group.handle_reading(&create_reading(round), rng);
         }
         assert_eq!(group.epochs.len(), epoch_count, "H508: a removal waits");
-        assert!((MIN_SNAPSHOT_EPOCHS..40).contains(&epoch_count));
+        assert_eq!(epoch_count, expected_epoch_count);
         let Notice::Snapshot(mut largest) = group.poll_snapshot(ClientId(60_001), SUBMISSION) else { unreachable!() };
         largest.timer = largest.timer.create_successor(Some(u32::MAX), 1 << 42);
         let exclusion = GroupEpoch { key: None, rounds: 0..0, writers: Vec::new(), ..largest.epochs[0].clone() };
@@ -149,10 +152,12 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
             invitation_round: 1 << 27,
             omitted_epoch: 1 << 27,
             confirmed_epoch: 1 << 27,
+            list_tag: [u8::MAX; 16],
         };
         assert!(qpost_protocol::codec::encode(&(Notice::Snapshot(largest), state)).len() <= MAX_NOTICE_BYTES);
         let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
         let Some(Notice::Snapshot(snapshot)) = Notice::from_bytes(&bytes) else { panic!("the snapshot is malformed") };
+        assert!(bytes.len() <= MAX_NOTICE_BYTES);
         assert_eq!((snapshot.members.len() + RESERVED_EPOCHS, snapshot.epochs.len()), (MAX_MEMBERS + 1, epoch_count));
     }
 }
@@ -228,12 +233,13 @@ fn list_held_texts_after_absence(removal_count: u64, is_added_again: bool) -> Ve
 }
 
 fn deliver_reply(member: &mut Group, owner: &mut Group) {
-    let Some(Notice::Reply { epoch, reply, invitation_round, .. }) =
+    let Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }) =
         Notice::from_bytes(&member.poll_reply(SUBMISSION).into_bytes())
     else {
         panic!("the reply is malformed")
     };
     owner.handle_reply(member.own_id, (epoch, invitation_round), reply);
+    earlier_list.iter().for_each(|list| owner.handle_earlier_list(member.own_id, list));
 }
 
 #[test]
@@ -322,6 +328,10 @@ fn removed_client_that_has_had_a_snapshot_is_told_once_it_is_reachable() {
     assert!(deliver_snapshots(&mut owner).is_none() && owner.count_pending_notices() == [0; 2]);
     apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
     assert_eq!(owner.list_suspended_ids(), [ClientId(1)]);
+    [2, 9].into_iter().for_each(|id| owner.set_delivery_suspended(ClientId(id), false));
+    assert!(deliver_snapshots(&mut owner.clone()).is_none());
+    let has_delivery = |id| owner.ownership.as_ref().unwrap().deliveries.contains_key(&ClientId(id));
+    assert!(!has_delivery(2) && !has_delivery(9), "a client that has had no snapshot gets one once it is unblocked");
     owner.set_delivery_suspended(ClientId(1), false);
     member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
     assert_eq!(member.membership, Membership::Removed);
@@ -455,7 +465,8 @@ fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
                 group.open_entries(ClientId(0), &[Entry::default()], 0..=9);
                 group.poll_permit(&Outgoing::default(), 9, None, &Default::default());
             }
-            Some(Notice::Reply { epoch, reply, invitation_round, .. }) => {
+            Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }) => {
+                earlier_list.iter().for_each(|list| owner.clone().handle_earlier_list(ClientId(1), list));
                 owner.clone().handle_reply(ClientId(1), (epoch, invitation_round), reply)
             }
             None => return false,

@@ -51,6 +51,8 @@ pub struct Network {
     /// The dropbox after each restart.
     pub rollbacks: Vec<DropboxSize>,
     pub revoked_ids: ClientSet,
+    /// The target of each order that has reinstated a client.
+    pub reinstated_ids: Vec<ClientId>,
     pub link_keys: Vec<ExchangeKey>,
     pub row_writers: RowWriters,
     pub retention_rounds: u64,
@@ -117,6 +119,8 @@ struct Text {
     excluded_ids: BTreeSet<ClientId>,
     /// The members that must show it.
     reader_ids: BTreeSet<ClientId>,
+    /// The members that its writer knew.
+    listed_ids: BTreeSet<ClientId>,
     is_sent: bool,
     is_stopped: bool,
 }
@@ -145,10 +149,17 @@ struct Model {
     /// The clients that have left. A list that the user has confirmed since can have that membership, which their replies end.
     departed_ids: BTreeSet<ClientId>,
     has_confirmed: bool,
-    /// The clients that have been revoked.
-    revoked_ids: BTreeSet<ClientId>,
-    /// Those that cannot know it, because they were absent throughout, or have been restored since.
-    unaware_ids: BTreeSet<ClientId>,
+    /// The round of each client's latest addition.
+    addition_rounds: BTreeMap<ClientId, Round>,
+    /// The round and the client of each departure.
+    departures: Vec<(Round, ClientId)>,
+    /// The number of each epoch that a restored owner has started by a confirmation.
+    confirmed_epochs: BTreeSet<u64>,
+    /// The round of each closing at which the owner had no other member, or had yet to read its original's snapshots.
+    immediate_closing_rounds: Vec<Round>,
+    /// The clients that have been removed, restored, revoked, read-only or absent for the retention, or whose owner has. Two other
+    /// clients have no excuse toward each other.
+    disrupted_ids: BTreeSet<ClientId>,
     /// The round of each client's latest restore.
     restore_rounds: BTreeMap<ClientId, Round>,
     /// The members and the last round of each epoch.
@@ -189,8 +200,11 @@ impl Model {
             changed_ids: BTreeSet::new(),
             departed_ids: BTreeSet::new(),
             has_confirmed: false,
-            revoked_ids: BTreeSet::new(),
-            unaware_ids: BTreeSet::new(),
+            addition_rounds: BTreeMap::new(),
+            departures: Vec::new(),
+            confirmed_epochs: BTreeSet::new(),
+            immediate_closing_rounds: Vec::new(),
+            disrupted_ids: BTreeSet::new(),
             restore_rounds: BTreeMap::new(),
             epochs: BTreeMap::new(),
             texts: Vec::new(),
@@ -236,6 +250,8 @@ impl Model {
                 .into_iter()
                 .for_each(|ids| _ = ids.remove(&id));
             self.changed_ids.insert(id);
+            self.addition_rounds.insert(id, self.network.round);
+            self.disrupted_ids.extend((!is_writer).then_some(id));
         }
     }
 
@@ -243,7 +259,9 @@ impl Model {
     fn record_removal(&mut self, id: ClientId, cause: &str) {
         self.log_event(format!("{cause} {id}"));
         self.member_ids.remove(&id);
-        [&mut self.removed_ids, &mut self.changed_ids].into_iter().for_each(|ids| _ = ids.insert(id));
+        [&mut self.removed_ids, &mut self.changed_ids, &mut self.disrupted_ids]
+            .into_iter()
+            .for_each(|ids| _ = ids.insert(id));
         let has_joined =
             self.clients[id.0 as usize].group.as_ref().is_some_and(|group| group.membership == Membership::Joined);
         for (index, text) in self.texts.iter_mut().enumerate() {
@@ -266,8 +284,17 @@ impl Model {
         }
         // The owner's own texts use a new key at once.
         let listed_ids = self.list_member_ids(OWNER);
+        // No confirmation undoes a removal that the writer has read.
+        let has_read_removal = |id: &ClientId| {
+            let lists = self.clients[writer.0 as usize]
+                .lists
+                .range(self.addition_rounds.get(id).map_or(0, |round| round + 1)..);
+            writer != OWNER
+                && lists.map(|(_, ids)| ids.contains(id)).skip_while(|is_listed| !is_listed).any(|is_listed| !is_listed)
+        };
         let is_excluded = |id: &ClientId| {
             self.excluded_ids.contains(id)
+                || has_read_removal(id)
                 || (writer == OWNER
                     && self.removed_ids.contains(id)
                     && !listed_ids.contains(id)
@@ -280,6 +307,7 @@ impl Model {
             stranger_ids: self.stranger_ids.clone(),
             excluded_ids: iter_ids().filter(is_excluded).collect(),
             reader_ids: self.member_ids.iter().copied().filter(|&id| id != writer).collect(),
+            listed_ids: self.list_member_ids(writer),
             is_sent: false,
             is_stopped: false,
         });
@@ -310,7 +338,7 @@ impl Model {
         let Some(backup) = &self.backups[id.0 as usize] else { return };
         self.clients[id.0 as usize] = backup.restore_backup(&mut self.rng);
         self.restore_rounds.insert(id, self.network.round);
-        self.unaware_ids.extend(self.revoked_ids.get(&id));
+        self.disrupted_ids.extend(iter_ids().filter(|&other| other == id || id == OWNER));
         self.log_event(format!("restore {id}"));
         for blocked_id in self.clients[id.0 as usize].blocked_ids.clone() {
             self.record_removal(blocked_id, "the backup blocks");
@@ -324,6 +352,8 @@ impl Model {
                 || (self.has_confirmed && self.departed_ids.contains(&other))
             {
                 self.record_removal(other, "the restore loses the invitation of");
+            } else if other != OWNER && self.removed_ids.contains(&OWNER) {
+                self.record_removal(other, "the original has closed the group of");
             }
         }
         // A client that is restored from before its acceptance is a newcomer again.
@@ -359,13 +389,13 @@ impl Model {
             }
             16 if id != OWNER => {
                 self.network.revoked_ids.insert(id);
-                [&mut self.revoked_ids, &mut self.unaware_ids].into_iter().for_each(|ids| _ = ids.insert(id));
                 self.record_removal(id, "revoke");
             }
-            17 => self.network.revoked_ids = ClientSet::default(),
+            17 => self.network.reinstated_ids.extend(std::mem::take(&mut self.network.revoked_ids).iter()),
             18 if round < 60 => {
                 self.log_event(format!("{id} is absent for the retention"));
                 self.absences.push((id, round..round + RETENTION_ROUNDS + 20));
+                self.disrupted_ids.extend(iter_ids());
             }
             22 if id != OWNER && self.clients[0].blocked_ids.insert(id) => {
                 self.get_owner_group().handle_unreachable_client(id);
@@ -375,6 +405,7 @@ impl Model {
             24 | 25 if self.clients[index].group.is_some() && id != OWNER => {
                 self.clients[index].leave_group(round);
                 self.departed_ids.insert(id);
+                self.departures.push((round, id));
                 self.record_removal(id, "leave");
             }
             26 if round < 110 && self.network.retention_rounds == RETENTION_ROUNDS => {
@@ -382,6 +413,7 @@ impl Model {
                 self.log_event(format!("lower the retention while {id} is absent"));
                 self.network.retention_rounds = LOWERED_RETENTION_ROUNDS;
                 self.absences.extend([(id, round..round + 52), (OWNER, round + 12..round + 58)]);
+                self.disrupted_ids.extend(iter_ids());
                 self.remove_member(ClientId(id.0 % (CLIENT_COUNT - 1) + 1));
             }
             30 if id != OWNER => {
@@ -394,6 +426,16 @@ impl Model {
             }
             28 if round > 140 => {
                 self.write_text(OWNER);
+                let is_restored = self.get_owner_group().ownership.as_ref().unwrap().restored_change_count.is_some();
+                if is_restored || self.list_member_ids(OWNER).len() == 1 {
+                    self.immediate_closing_rounds.push(round);
+                }
+                self.disrupted_ids.extend(iter_ids());
+                let listed_ids = BTreeSet::from_iter(self.get_owner_group().members.iter().map(|member| member.id));
+                let unlisted_ids = Vec::from_iter(self.member_ids.difference(&listed_ids).copied());
+                for id in unlisted_ids.into_iter().filter(|_| is_restored) {
+                    self.record_removal(id, "the closing omits");
+                }
                 self.clients[0].leave_group(round);
                 self.log_event("close".into());
                 self.removed_ids.extend(iter_ids());
@@ -417,10 +459,7 @@ impl Model {
             Cell::Group { key, texts, .. } => {
                 for &index in texts {
                     let text = &mut self.texts[index];
-                    // S530: a writer that has not noticed its revocation has had no notice of a removal.
-                    let excluded_ids =
-                        if self.unaware_ids.contains(&id) { &text.stranger_ids } else { &text.excluded_ids };
-                    let excluded_ids = excluded_ids.iter().filter(|&&other| other != id);
+                    let excluded_ids = text.excluded_ids.iter().filter(|&&other| other != id);
                     self.forbidden_keys.extend(excluded_ids.map(|&id| ((id, *key), index)));
                     // A resend leaves out the members that have been removed since.
                     text.reader_ids.retain(|reader| !self.removed_ids.contains(reader));
@@ -479,6 +518,7 @@ impl Model {
         if let Some(known) = owner.epochs.get(&owner.newest_epoch) {
             self.epochs.insert(owner.newest_epoch, (owner.members.clone(), known.epoch.rounds.end));
         }
+        self.confirmed_epochs.insert(owner.confirmed_epoch);
         let is_complete = owner.count_pending_notices()[1] == 0;
         // The user also tries it before the client asks for it.
         let rate = if obstacle == Some(Obstacle::UnconfirmedMembers) { 0.2 } else { 0.02 };
@@ -532,7 +572,6 @@ impl Model {
         for id in refused_ids {
             if let Some(group) = &mut self.clients[id.0 as usize].group {
                 group.handle_own_revocation();
-                self.unaware_ids.remove(&id);
             }
         }
         online_ids.iter().for_each(|&id| self.submit_cell(id, has_faults));
@@ -584,7 +623,7 @@ impl Model {
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
             || keys.contains(&false)
             || is_excluded
-            || client.expiry_round > Some(self.texts[index].round)
+            || client.expired_indices.contains(&index)
     }
 
     fn check_inbox(&mut self, id: ClientId, writer: ClientId) {
@@ -610,7 +649,7 @@ impl Model {
             let first_index = earlier.last().map_or(0, |other| other.index + 1);
             let skipped = Vec::from_iter((first_index..index).filter(|&other| self.texts[other].writer == writer));
             let is_missing = |&other: &usize| {
-                !self.texts[other].stranger_ids.contains(&id)
+                !self.texts[other].excluded_ids.contains(&id)
                     && (!outbox.contains_key(&other)
                         || client.rejected_indices.contains(&other)
                         || !self.texts[other].reader_ids.contains(&id)
@@ -618,7 +657,9 @@ impl Model {
             };
             // A newcomer that misses its first texts cannot know how many have preceded its addition.
             let missing_count = skipped.iter().filter(|other| is_missing(other)).count();
-            let max_count = if earlier.is_empty() && missing_count > 0 { skipped.len() } else { missing_count };
+            let is_newcomer =
+                earlier.is_empty() || skipped.iter().any(|&other| self.texts[other].excluded_ids.contains(&id));
+            let max_count = if is_newcomer && missing_count > 0 { skipped.len() } else { missing_count };
             self.check_invariant(Invariant::NoFalseGap, text.missing_count <= max_count as u64, describe_case);
         }
         for (index, (_, state)) in outbox {
@@ -654,19 +695,44 @@ impl Model {
             || count_changes([1, 0]) > 1
             || epochs.first().is_some_and(|first| first.1 <= round);
         // A closing sends no text of a restored owner, or of one without members.
-        let has_no_reader =
-            epochs.iter().rfind(|(members, _)| !members.is_empty()).is_some_and(|last| last.0.len() == 1);
-        let is_closed_at_once =
-            self.removed_ids.contains(&OWNER) && (has_no_reader || self.restore_rounds.contains_key(&OWNER));
+        let is_closed_at_once = self.immediate_closing_rounds.iter().any(|other| (epoch..=round).contains(other));
         !epochs.iter().all(|(members, _)| has_writer(members))
             || (count_changes([1, 0]) > 0 && has_no_old_key)
-            || self.departed_ids.contains(&writer)
-            || self.has_confirmed
+            || self.departures.iter().any(|&(other, id)| id == writer && (epoch..=round).contains(&other))
+            || self.confirmed_epochs.iter().any(|number| (epoch + 1..=round).contains(number))
             || is_closed_at_once
+            // It was queued in the backup before the first epoch. The real client holds each unsaved text of a backup.
+            || (epoch == 0 && self.restore_rounds.get(&writer).is_some_and(|&other| other <= round))
+    }
+
+    /// Checks that the undisrupted client `id` shows the texts of the undisrupted `writer` in order, whatever notices it has. Only a
+    /// deleted or held text causes a gap.
+    fn check_undisrupted_inbox(&mut self, id: ClientId, writer: ClientId) {
+        let (mut shown, outbox) =
+            (self.clients[id.0 as usize].inbox.clone(), self.clients[writer.0 as usize].outbox.clone());
+        shown.retain(|text| self.texts[text.index].writer == writer);
+        let describe_case = || format!("the undisrupted {id} and {writer}");
+        self.check_invariant(Invariant::Order, shown.is_sorted_by_key(|text| text.index), describe_case);
+        for (position, text) in shown.iter().enumerate() {
+            let first_index = shown[..position].last().map_or(0, |other| other.index + 1);
+            let is_deleted = |&index: &usize| self.texts[index].writer == writer && !outbox.contains_key(&index);
+            let deleted_count = (first_index..text.index).filter(is_deleted).count() as u64;
+            self.check_invariant(Invariant::NoFalseGap, text.missing_count <= deleted_count, describe_case);
+        }
+        for (&index, &(_, state)) in outbox.iter().filter(|_| id != writer) {
+            let is_due = state == MessageState::Delivered && self.texts[index].listed_ids.contains(&id);
+            let is_shown = shown.iter().any(|text| text.index == index);
+            self.check_invariant(Invariant::NoLoss, is_shown || !is_due, || format!("{id} lacks text {index}"));
+        }
     }
 
     fn check_client(&mut self, id: ClientId) {
-        iter_ids().for_each(|writer| self.check_inbox(id, writer));
+        for writer in iter_ids() {
+            self.check_inbox(id, writer);
+            if self.disrupted_ids.is_disjoint(&[id, writer].into()) {
+                self.check_undisrupted_inbox(id, writer);
+            }
+        }
         let client = self.clients[id.0 as usize].clone();
         let has_long_absence = self.absences.iter().any(|(_, rounds)| rounds.end - rounds.start > 12);
         let has_lost_rows = !self.network.rollbacks.is_empty() || has_long_absence;
@@ -687,6 +753,8 @@ impl Model {
         if self.list_member_ids(OWNER).contains(&id) {
             let number = client.group.as_ref().map_or(0, |group| group.newest_epoch);
             let is_current = number == owner.newest_epoch || owner.newest_epoch + 15 > self.network.round;
+            // The modelled client reads each notice with a probability of 0.5 per round.
+            let is_current = is_current || client.has_unread_snapshot(&self.network, owner.newest_epoch);
             self.check_invariant(Invariant::Progress, is_current, || format!("{id} has epoch {number}"));
             let is_delivered = client.outbox.values().all(|&(_, state)| state == MessageState::Delivered);
             let may_send = client.group.as_ref().is_some_and(Group::may_send_texts);
@@ -732,6 +800,8 @@ fn formerly_failing_seeds_violate_no_invariant() {
     let seeds = [
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
+        45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
+        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -739,7 +809,6 @@ fn formerly_failing_seeds_violate_no_invariant() {
 
 /// The confirmed list omits a writer that the original has added, and that goes on with its key.
 #[test]
-#[should_panic(expected = "L531")]
 fn seed_with_a_confirmation_that_omits_a_writer_violates_no_invariant() {
     assert_eq!(list_violations(32523, None), BTreeSet::new(), "L531");
 }
@@ -769,6 +838,8 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::ScanFromEpochStart, Invariant::NoLoss, 3),
         (Rule::RejectRemovedWriter, Invariant::RemovedWriterIsSilent, 7),
         (Rule::LowerExclusionRow, Invariant::RemovedWriterIsSilent, 649),
+        (Rule::LowerExclusionRow, Invariant::NoLoss, 649),
+        (Rule::RefuseRemovedMember, Invariant::Secrecy, 0),
         (Rule::LimitAudience, Invariant::Secrecy, 0),
         (Rule::HoldAfterExclusion, Invariant::NoLoss, 17),
         (Rule::ReportOmittedText, Invariant::NoLoss, 331),

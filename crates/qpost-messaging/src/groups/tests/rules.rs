@@ -276,22 +276,6 @@ fn incomplete_text_is_sent_again_from_its_start_once_a_part_has_expired() {
 }
 
 #[test]
-#[should_panic(expected = "S530")]
-fn writer_that_was_absent_from_its_revocation_to_its_reinstatement_uses_no_key_of_a_removed_member() {
-    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(23));
-    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
-    owner.handle_unreachable_client(MEMBER);
-    apply_change(&mut owner, Change::Remove(OTHER), 3);
-    owner.set_delivery_suspended(MEMBER, true);
-    deliver_snapshots(&mut owner);
-    assert!(!owner.is_removal_pending());
-    assert!(
-        send_text(&mut writer, &mut Conversation::default(), 4, 40).is_none(),
-        "S530: the removed member has the key"
-    );
-}
-
-#[test]
 fn omission_precedes_its_text_and_has_the_time_of_the_release() {
     let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(24));
     let (mut conversation, rng) = (Conversation::default(), &mut Rng::seed_from_u64(0));
@@ -349,7 +333,6 @@ fn second_removal_is_pending_until_the_first_removed_writer_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "L531")]
 fn confirmation_of_a_restored_owner_brings_no_removed_member_back() {
     let (mut original, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(27));
     let mut restored = original.clone();
@@ -411,7 +394,6 @@ fn text_that_was_committed_before_the_removal_of_its_absent_writer_is_not_held()
 
 /// The owner learns of the departure only after the member has joined again, and starts a new membership after the text's audience.
 #[test]
-#[should_panic(expected = "W571")]
 fn text_after_a_repeated_invitation_is_not_held_by_the_earlier_departure() {
     let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(30));
     member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
@@ -429,4 +411,170 @@ fn text_after_a_repeated_invitation_is_not_held_by_the_earlier_departure() {
     apply_reading(&mut owner, 5);
     member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
     assert_eq!(member.list_held_texts(&conversation.outgoing, 6), [0; 0], "W571");
+}
+
+#[test]
+fn text_to_a_new_membership_waits_for_the_delivery_of_an_earlier_one() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(31));
+    let (mut conversation, rng) = (Conversation::default(), &mut Rng::seed_from_u64(0));
+    deliver_snapshots(&mut owner);
+    let id = conversation.outgoing.allocate_id(0, 0);
+    owner.record_audience(id, 0);
+    let sealed = seal_text(&owner, id, "text", rng);
+    conversation.outgoing.handle_new_message(id, 0, 0, &sealed);
+    poll_permit(&mut owner, &conversation, 2).unwrap();
+    conversation.outgoing.poll_group_payload(SUBMISSION, &[(id, sealed)].into());
+    owner.handle_reply(MEMBER, (2, 0), Reply::Returned);
+    apply_reading(&mut owner, 8);
+    deliver_snapshots(&mut owner);
+    assert!(send_text(&mut owner, &mut conversation, 8, 90).is_none());
+    conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 90 });
+    assert_eq!(poll_permit(&mut owner, &conversation, 9).unwrap().key.expose_bytes(), get_key(&owner, 8));
+}
+
+#[test]
+fn owner_that_is_restored_after_a_restart_needs_a_confirmation() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(37));
+    let mut row_writers = RowWriters::default();
+    row_writers.start_lineage(1, 25);
+    owner.handle_restore();
+    owner.handle_reading(&Reading { row_writers: &row_writers, ..create_reading(4) }, &mut Rng::seed_from_u64(0));
+    assert_eq!(owner.find_obstacle(&Default::default()), Some(Obstacle::UnconfirmedMembers), "L531");
+}
+
+/// Returns an owner that has confirmed the list from before `changes` in round 10, and the members 1 and 2, which know of those.
+fn confirm_outdated_list(changes: &[Change]) -> (Group, [Group; 2]) {
+    let (mut original, member) = create_lagging_member(&mut Rng::seed_from_u64(32));
+    let mut members = [member, Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut original, OTHER)).unwrap()];
+    members[1].accept_invitation();
+    let mut restored = original.clone();
+    for (round, &change) in (3..).zip(changes) {
+        apply_change(&mut original, change, round);
+        apply_snapshots(&mut original, &mut members);
+    }
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 9);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 10);
+    apply_snapshots(&mut restored, &mut members);
+    (restored, members)
+}
+
+fn apply_snapshots(owner: &mut Group, members: &mut [Group]) {
+    deliver_snapshots(owner);
+    members.iter_mut().for_each(|member| member.handle_snapshot(take_snapshot(owner, member.own_id), 0));
+}
+
+fn list_member_ids(group: &Group) -> Vec<u32> {
+    group.list_members().iter().map(|member| member.id.0).collect()
+}
+
+fn can_send_text(writer: &Group, round: Round) -> bool {
+    send_text(&mut writer.clone(), &mut Conversation::default(), round, 0).is_some()
+}
+
+#[test]
+fn restored_owner_writes_only_after_a_reply_has_restored_a_removal() {
+    for replier in [0, 1] {
+        let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+        apply_reading(&mut owner, 11);
+        assert!(!can_send_text(&owner, 11) && owner.count_pending_notices()[1] > 0, "L531");
+        deliver_reply(&mut members[replier], &mut owner);
+        assert_eq!(list_member_ids(&owner), [0, 1], "L531: member {replier} has replied");
+        deliver_reply(&mut members[1 - replier], &mut owner);
+        apply_reading(&mut owner, 12);
+        apply_snapshots(&mut owner, &mut members);
+        assert_eq!([&owner, &members[0], &members[1]].map(|group| can_send_text(group, 13)), [true, true, false]);
+    }
+}
+
+#[test]
+fn writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member() {
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    (11..100).for_each(|round| apply_reading(&mut owner, round));
+    apply_snapshots(&mut owner, &mut members);
+    assert!(can_send_text(&owner, 100) && !can_send_text(&members[0], 100), "L531");
+    deliver_reply(&mut members[0], &mut owner);
+    apply_reading(&mut owner, 101);
+    apply_snapshots(&mut owner, &mut members);
+    assert!(can_send_text(&members[0], 102) && list_member_ids(&owner) == [0, 1]);
+}
+
+#[test]
+fn restored_owner_tells_an_omitted_member_and_keeps_one_that_was_added_again() {
+    let [addition, newcomer] = [OTHER, ClientId(3)].map(|id| Change::Add { id, is_writer: true });
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER), addition, newcomer]);
+    let (_, [mut outdated_member, _]) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    deliver_reply(&mut outdated_member, &mut owner);
+    deliver_reply(&mut members[1], &mut owner);
+    assert_eq!((list_member_ids(&owner), owner.find_snapshot_recipient()), (vec![0, 1, 2], Some((ClientId(3), true))));
+}
+
+#[test]
+fn member_cannot_remove_another_with_a_forged_list() {
+    let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
+    member.member_lists[0].members.retain(|member| member.id != OTHER);
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!(list_member_ids(&owner), [0, 1, 2]);
+}
+
+#[test]
+fn snapshot_that_omits_the_key_of_an_exclusion_still_states_that() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(33));
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 3, 31).unwrap();
+    let ids = (60_000..60_040).map(ClientId);
+    owner.request_changes(&Vec::from_iter(ids.map(|id| Change::Add { id, is_writer: true })), 0).unwrap();
+    for round in 3..40 {
+        apply_change(
+            &mut owner,
+            Change::Add { id: if round < 5 { MEMBER } else { OTHER }, is_writer: round % 2 == 0 },
+            round,
+        );
+        deliver_snapshots(&mut owner);
+    }
+    writer.handle_snapshot(take_snapshot(&mut owner, MEMBER), 400);
+    assert!(!writer.has_key(3), "the snapshot has room for all keys");
+    assert_eq!(writer.list_held_texts(&conversation.outgoing, 40), [3], "L601");
+}
+
+#[test]
+fn client_that_reads_its_removal_before_its_invitation_writes_nothing() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(34));
+    let invitation = take_snapshot(&mut owner, OTHER);
+    apply_change(&mut owner, Change::Remove(OTHER), 3);
+    let mut member = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+    member.handle_snapshot(invitation, 0);
+    assert!(!member.accept_invitation() && !can_send_text(&member, 4));
+}
+
+/// A restart has lost the rows from 25 on, and the exclusion starts at row 30 of the earlier lineage.
+#[test]
+fn rejected_text_in_a_reused_row_is_held_after_its_writer_is_added_again() {
+    for removed_rule in [Some(Rule::LowerExclusionRow), None] {
+        REMOVED_RULE.set(removed_rule);
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(35));
+        apply_change(&mut owner, Change::Remove(MEMBER), 3);
+        apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 4);
+        let (mut conversation, mut row_writers) = (Conversation::default(), RowWriters::default());
+        row_writers.start_lineage(1, 25);
+        writer.handle_reading(&Reading { row_writers: &row_writers, ..create_reading(2) }, &mut Rng::seed_from_u64(0));
+        send_text(&mut writer, &mut conversation, 5, 27).unwrap();
+        writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+        assert_eq!(writer.list_held_texts(&conversation.outgoing, 6) == [5], removed_rule.is_none());
+    }
+}
+
+#[test]
+fn closing_owner_resends_a_text_that_a_restart_has_lost() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(36));
+    let mut conversation = Conversation::default();
+    deliver_snapshots(&mut owner);
+    send_text(&mut owner, &mut conversation, 2, 30).unwrap();
+    owner.requeue_snapshots();
+    owner.leave_group();
+    apply_reading(&mut owner, 3);
+    conversation.outgoing.handle_rollback(25);
+    assert_eq!(owner.list_held_texts(&conversation.outgoing, 4), [0; 0], "W605");
 }
