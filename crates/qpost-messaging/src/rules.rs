@@ -152,6 +152,8 @@ pub enum Rule {
     RefuseRemovedMember,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
+    /// A writer reads its own entries before it holds a text that can have preceded its exclusion.
+    SearchOwnCells,
     /// A floor cell replaces the resend of a deleted text to a group.
     SendFloorCell,
     /// Such a text holds back the later ones until it or that cell is delivered.

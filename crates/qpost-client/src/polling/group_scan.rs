@@ -29,6 +29,8 @@ const MAX_RECENT_AGE: u64 = 54;
 const CATCH_UP_URGENCY: u64 = 18;
 /// That of a long page, which only long windows have.
 const LONG_URGENCY: u64 = 60;
+/// The new lines of one reading from which the member has been absent.
+const MIN_ABSENCE_LINES: u64 = 18;
 /// The lines from which a long page is better than short ones.
 const MIN_LONG_LINES: u64 = 37;
 /// The urgency of a second reading rises by 1 in this many lines, up to the maximum. Up to three pages in one column are then
@@ -107,6 +109,9 @@ pub struct GroupScan {
     /// The writers of which a message waits for its predecessor. The caller keeps it current.
     pub awaited_writers: BTreeSet<ClientId>,
     alert_end_line: u64,
+    /// The line after the latest absence. The caller stores it.
+    #[serde(skip)]
+    pub catch_up_end_line: u64,
 }
 
 /// Replaces the segments that overlap `lines` with their parts outside of it, and returns the overlaps.
@@ -183,11 +188,19 @@ impl GroupScan {
     pub fn add_lines(&mut self, writer: ClientId, lines: Range<u64>) {
         let lines = lines.start.max(self.first_line)..lines.end;
         if !lines.is_empty() {
+            if lines.end - lines.start >= MIN_ABSENCE_LINES {
+                self.catch_up_end_line = self.catch_up_end_line.max(lines.end);
+            }
             let segments = self.segments.entry(writer).or_default();
             extract_lines(segments, &lines, |_| true);
             segments.push(Segment { lines, state: SegmentState::Unread });
             normalize_segments(segments);
         }
+    }
+
+    /// Stops reading the lines of `writer` before `end_line`.
+    pub fn remove_lines(&mut self, writer: ClientId, end_line: u64) {
+        self.segments.entry(writer).and_modify(|segments| _ = extract_lines(segments, &(0..end_line), |_| true));
     }
 
     /// Adds the new ones of the retained `lines` for `writers`, and drops what has left the retained `rows`. Returns whether a
@@ -231,6 +244,7 @@ impl GroupScan {
         }
         let end_line = self.get_end_line().unwrap_or(0);
         (self.first_line, self.alert_end_line) = (self.first_line.min(end_line), self.alert_end_line.min(end_line));
+        self.catch_up_end_line = self.catch_up_end_line.min(end_line);
         self.segments.values_mut().for_each(|segments| _ = extract_lines(segments, &(end_line..u64::MAX), |_| true));
         self.found_cells.retain(|key, _| key.position.row < row_count);
     }
@@ -240,13 +254,12 @@ impl GroupScan {
         self.has_unread_lines(MAX_RECENT_AGE) || self.found_cells.values().any(|cell| !cell.is_finished)
     }
 
-    /// Returns whether some lines have had no reading, apart from the newest `line_count`.
+    /// Returns whether some lines have had no reading, apart from the newest `line_count`, or those of an absence lack their second.
     pub fn has_unread_lines(&self, line_count: u64) -> bool {
         let end_line = self.get_end_line().unwrap_or(0).saturating_sub(line_count);
-        self.segments
-            .values()
-            .flatten()
-            .any(|segment| segment.state == SegmentState::Unread && segment.lines.start < end_line)
+        self.segments.values().flatten().any(|Segment { lines, state }| {
+            lines.start < self.catch_up_end_line || (*state == SegmentState::Unread && lines.start < end_line)
+        })
     }
 
     /// Returns the submission round of `key`, if an entry of this group has named it.
@@ -410,7 +423,7 @@ impl GroupScan {
                     (CATCH_UP_URGENCY, if prefers_old_lines && unread.is_some() { 0 } else { first_line })
                 }
                 // Its expiry would cause a notice of loss.
-                _ if is_expiring(age) => (CATCH_UP_URGENCY, !first_line / 2),
+                _ if is_expiring(age) || first_line < self.catch_up_end_line => (CATCH_UP_URGENCY, !first_line / 2),
                 urgency => {
                     (urgency.min(if is_suspect { CATCH_UP_URGENCY } else { MAX_CONFIRMATION_URGENCY }), first_line)
                 }

@@ -146,13 +146,21 @@ impl Group {
         Some((epoch.number, epoch.key.as_ref().filter(|_| is_running)?))
     }
 
+    /// Returns the exclusion of this client that precedes the confirmation of `text`.
+    fn find_preceding_exclusion(&self, text: &GroupText) -> Option<&GroupEpoch> {
+        // The audience of an old text of release 0.4.0 is unknown, and so are the exclusions that have preceded it.
+        let exclusion = Some(self.writer.audiences.get_audience(text))
+            .filter(|&audience| audience > 0)
+            .and_then(|audience| self.find_exclusion(audience));
+        exclusion.filter(|epoch| text.row_count > self.get_start_row(epoch.start))
+    }
+
     fn must_hold_text(&self, text: &GroupText, round: Round) -> bool {
+        if !text.is_queued {
+            return self.find_preceding_exclusion(text).is_some_and(|epoch| !self.may_precede_exclusion(text, epoch));
+        }
         let audience = self.writer.audiences.get_audience(text);
         let exclusion = self.find_exclusion(audience);
-        if !text.is_queued {
-            // The audience of an old text of release 0.4.0 is unknown, and so are the exclusions that have preceded it.
-            return audience > 0 && exclusion.is_some_and(|epoch| text.row_count > self.get_start_row(epoch.start));
-        }
         let lacks_key = || !self.includes_all_members(audience) && self.find_key(audience, round).is_none();
         exclusion.is_some() || !self.may_send_texts() || (!self.is_change_pending() && lacks_key())
     }
@@ -190,12 +198,17 @@ impl Group {
         self.find_omitted_epoch(range).filter(|&epoch| epoch > range.notified_epoch)
     }
 
-    /// Queues a floor cell if a newcomer must learn of an omitted text, and forgets the audiences of the texts that have expired.
+    /// Updates the search for own cells, queues a floor cell if a newcomer must learn of an omitted text, and forgets the audiences of the texts that have expired.
     pub fn update_audiences(&mut self, outgoing: &mut Outgoing) {
         if !self.may_send_texts() {
             // No floor cell can leave for them, and the members stop waiting once they know of the exclusion.
             outgoing.abandon_deleted_messages();
         }
+        let targets = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some()).filter_map(|text| {
+            let exclusion = self.find_preceding_exclusion(&text)?;
+            self.may_precede_exclusion(&text, exclusion).then_some((exclusion.number, *text.rounds.start()))
+        });
+        self.update_cell_search(targets.reduce(|left, right| (left.0.max(right.0), left.1.min(right.1))));
         let next_sequence = outgoing.get_next_sequence();
         let first_sequence = outgoing.iter_group_texts().find_map(|text| text.sequence).unwrap_or(next_sequence);
         // The cells of a range name the epoch of its predecessor.

@@ -5,6 +5,7 @@
 
 mod audience;
 mod cell;
+mod cell_search;
 mod member_lists;
 mod notice;
 mod owner;
@@ -83,8 +84,16 @@ pub struct Reading<'a> {
     pub has_unread_owner_cell: bool,
     /// Whether a cell of this client to the group is not delivered.
     pub has_undelivered_text: bool,
+    /// Whether a line of this client itself from [`Group::poll_new_epochs`], or a cell that it names, is unread.
+    pub has_unread_own_line: bool,
     /// The key of the tags of this client's [`MemberList`]s. It derives from the identity, so every backup has it.
     pub list_key: &'a Secret,
+}
+
+/// Returns a line before which no submission from `first_round` on is.
+fn compute_min_line(reading: &Reading, first_round: Round) -> u64 {
+    let commit_count = reading.commit_round.saturating_add(1).saturating_sub(first_round);
+    reading.size.line_count.saturating_sub(commit_count.saturating_mul(MAX_SENDER_SUBMISSIONS as u64))
 }
 
 /// An epoch, and what this client knows about it.
@@ -633,6 +642,7 @@ impl Group {
         {
             self.reply = Some(Transmission::Queued);
         }
+        self.finish_cell_search(reading);
         self.erase_expired_epochs(reading.first_line);
         self.start_due_epoch(reading, rng);
     }
@@ -692,7 +702,8 @@ impl Group {
         self.epochs.last_key_value().map(|(_, known)| known.epoch.start).unwrap_or_default()
     }
 
-    /// Returns the lines that the caller must read again, because it now has a further key for them, with their writers.
+    /// Returns the lines that the caller must read again, because it now has a further key for them, with their writers. It passes
+    /// the row of an own cell to [`Outgoing::record_group_row`](crate::messages::Outgoing::record_group_row).
     pub fn poll_new_epochs(&mut self, reading: &Reading) -> Vec<(ClientId, std::ops::Range<u64>)> {
         let (mut scans, line_count) = (Vec::new(), reading.size.line_count);
         if !self.is_reading() {
@@ -700,8 +711,7 @@ impl Group {
         }
         for known in self.epochs.values_mut().filter(|known| known.epoch.key.is_some() && !known.is_polled) {
             let GroupEpoch { start, ref rounds, ref writers, is_renewal, .. } = known.epoch;
-            let commit_count = reading.commit_round.saturating_add(1).saturating_sub(rounds.start);
-            let min_line = line_count.saturating_sub(commit_count.saturating_mul(MAX_SENDER_SUBMISSIONS as u64));
+            let min_line = compute_min_line(reading, rounds.start);
             let first_line = match start.lineage == reading.size.lineage {
                 _ if !is_rule_enabled!(ScanFromEpochStart) => line_count,
                 true if is_renewal => start.line_count.max(min_line),
@@ -713,6 +723,7 @@ impl Group {
             known.is_polled = true;
             self.has_loss |= start.lineage != reading.size.lineage && !scans.is_empty();
         }
+        scans.extend(self.poll_own_lines(reading).map(|lines| (self.own_id, lines)));
         scans
     }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audience::Audiences;
 use super::cell::{EpochStart, Omission};
+use super::cell_search::CellSearch;
 use super::{DropboxSize, Group, Membership};
 use crate::messages::{MessageId, Outgoing};
 use crate::rules::is_rule_enabled;
@@ -74,6 +75,7 @@ pub struct WritePermit {
 pub(super) struct Writer {
     pub audiences: Audiences,
     pub barrier: Option<Barrier>,
+    pub search: Option<CellSearch>,
 }
 
 /// Some messages wait only for the owner's cells that were delivered before they were written, so that a stream of mail from

@@ -1,8 +1,9 @@
 //! The messages of one writer to a group. They have no receipts, so the delivery of a message raises the floor.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use qpost_protocol::SubmissionId;
+use qpost_protocol::{Round, SubmissionId};
 
 use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
@@ -28,6 +29,8 @@ pub(crate) struct GroupText {
     pub is_delivered: bool,
     /// Its delivered parts are in earlier rows.
     pub row_count: u64,
+    /// Its parts were submitted in these.
+    pub rounds: RangeInclusive<Round>,
 }
 
 impl UnconfirmedMessage {
@@ -73,8 +76,18 @@ impl Outgoing {
             let row_count = message.parts.iter().filter_map(|part| part.find_row_count()).fold(0, u64::max);
             let (outbox_id, is_queued) = (message.outbox_id, message.is_queued());
             let is_delivered = message.get_stage() == Stage::Delivered;
-            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, is_delivered, row_count }
+            let rounds = message.iter_rounds().min().unwrap_or(0)..=message.iter_rounds().fold(0, Round::max);
+            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, is_delivered, row_count, rounds }
         })
+    }
+
+    /// Records that the delivered cell of `submission` is in `row`.
+    pub fn record_group_row(&mut self, submission: SubmissionId, row: u64) {
+        for part in self.messages.values_mut().flat_map(|message| &mut message.parts) {
+            if part.get_stage() == Stage::Delivered && part.get_submission() == Some(submission) {
+                *part = Transmission::Delivered { submission, row_count: row + 1 };
+            }
+        }
     }
 
     /// Reports the texts with `outbox_ids` as not sent. The caller then detaches them like deleted ones, so that no later text

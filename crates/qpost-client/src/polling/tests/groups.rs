@@ -228,7 +228,6 @@ fn flood_causes_no_notice_of_loss_with_a_retention_of_40_rounds() {
 }
 
 #[test]
-#[should_panic(expected = "W570")]
 fn member_that_catches_up_between_two_absences_gets_no_notice_of_loss() {
     let mut model = Model::join_network(ModelNetwork { retention_rounds: 100, ..create_network(6) }, 1, 1000, 1);
     model.skip_stored_rows();

@@ -141,6 +141,9 @@ impl Reader {
                     None => false,
                 },
                 has_undelivered_text: records.has_undelivered_group_text(id)?,
+                has_unread_own_line: scan
+                    .as_ref()
+                    .is_some_and(|scan| scan.find_lowest_pending_row(own_id, &self.backlog).is_some()),
                 list_key: &list_key,
             };
             let had_recent_removal = group.has_recent_removal();
@@ -155,6 +158,8 @@ impl Reader {
             }
             let mut scan = scan.unwrap_or_default();
             changes.inspect(|changes| scan.truncate_rows(changes.first_replaced_row));
+            // The expiry of an own line loses nothing.
+            scan.remove_lines(own_id, if group.is_searching_own_cells() { first_line } else { u64::MAX });
             let has_expiry = scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog);
             group.poll_new_epochs(&reading).into_iter().for_each(|(writer, lines)| scan.add_lines(writer, lines));
             scan.awaited_writers = records.list_withheld_counts(id)?.into_iter().map(|(writer, _)| writer).collect();
@@ -260,6 +265,9 @@ impl Reader {
             let link_key = admission.keys.value.link_key;
             match records.get_group(id)?.open_cell(SubmissionId { round, client }, &link_key, arrival.row, body) {
                 None => continue,
+                Some(_) if client == self.secret.get_id() => {
+                    records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?
+                }
                 Some(OpenedCell::Rejected) => {}
                 Some(OpenedCell::Accepted { payload, first_sequence, omissions }) => {
                     let listed = Contact::from(admission);

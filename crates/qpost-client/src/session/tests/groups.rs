@@ -281,3 +281,28 @@ fn member_that_is_added_again_reports_no_text_of_the_interval_as_missing() {
     let texts = Vec::from_iter(inbox.iter().map(|message| (message.text.as_str(), message.missing_count)));
     assert_eq!(texts, [("before", 0), ("after", 0)], "W602");
 }
+
+#[test]
+fn text_that_was_committed_before_the_removal_of_its_absent_writer_stays_delivered() {
+    let mut network = start_group(3, &[1, 2]);
+    network.queue_group_text(1, "text");
+    while network.list_states(1) == [MessageState::Queued] {
+        network.run_rounds(0.01);
+    }
+    assert_eq!(network.list_states(1), [MessageState::Saved]);
+    network.simulation.crash_host(network.clients[1].host);
+    network.run_rounds(8.0);
+    network.change_members(0, &[], &[1]);
+    network.run_rounds(8.0);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(30.0);
+    assert_eq!(
+        ([0, 2].map(|index| network.list_texts(index).len()), network.get_group(1).membership),
+        ([1; 2], Membership::Removed)
+    );
+    assert_eq!(
+        (network.list_states(1), network.list_held_flags(1)),
+        (vec![MessageState::Delivered], vec![false]),
+        "W534"
+    );
+}

@@ -30,6 +30,8 @@ pub(super) const V1_GROUPS: Table<Erasable<(ClientId, V1Group)>> = Table::new(19
 const HELD_GROUPS: Table<()> = Table::with_version(191, 1);
 /// By each group that this client reads.
 const SCANS: Table<(ClientId, GroupScan)> = Table::with_version(192, 1);
+/// By the same: [`GroupScan::catch_up_end_line`].
+const CATCH_UP_END_LINES: Table<u64> = Table::with_version(203, 1);
 /// By group: the time at which some of its lines or cells were last found to be lost unread.
 const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
 /// By group: the time since which [`Group::has_expired_last_key`] has held, until the user dismisses that notice.
@@ -74,12 +76,20 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.get(HELD_GROUPS, get_group_key(id))?.is_some())
     }
 
+    fn load_group_scans(&self, keys: RangeInclusive<Key>) -> Result<Vec<(ClientId, GroupScan)>> {
+        let mut scans = self.list_values(SCANS, keys, usize::MAX)?;
+        for (id, scan) in &mut scans {
+            scan.catch_up_end_line = self.get(CATCH_UP_END_LINES, get_group_key(*id))?.unwrap_or(0);
+        }
+        Ok(scans)
+    }
+
     pub fn list_group_scans(&self) -> Result<Vec<(ClientId, GroupScan)>> {
-        self.list_values(SCANS, ALL_KEYS, usize::MAX)
+        self.load_group_scans(ALL_KEYS)
     }
 
     pub fn find_group_scan(&self, id: ClientId) -> Result<Option<GroupScan>> {
-        Ok(self.get(SCANS, get_group_key(id))?.map(|(_, scan)| scan))
+        Ok(self.load_group_scans(get_group_key(id)..=get_group_key(id))?.pop().map(|(_, scan)| scan))
     }
 
     /// Returns the corrected time at which the transaction began.
@@ -211,10 +221,12 @@ impl Transaction<'_> {
 
     /// Stores the `scan` of group `id`, or removes it.
     pub fn store_group_scan(&mut self, id: ClientId, scan: Option<&GroupScan>) -> Result<()> {
-        match scan {
-            Some(scan) => self.insert(Table::with_version(SCANS.0, 1), get_group_key(id), &(id, scan)),
-            None => self.remove(SCANS, get_group_key(id)),
-        }
+        let Some(scan) = scan else {
+            self.remove(CATCH_UP_END_LINES, get_group_key(id))?;
+            return self.remove(SCANS, get_group_key(id));
+        };
+        self.insert(CATCH_UP_END_LINES, get_group_key(id), &scan.catch_up_end_line)?;
+        self.insert(Table::with_version(SCANS.0, 1), get_group_key(id), &(id, scan))
     }
 
     /// Records that messages of group `id` may have been lost unread, or that the user has seen that notice.

@@ -99,6 +99,14 @@ impl Transaction<'_> {
         })
     }
 
+    /// Records that this client's cell of `submission` to group `id` is in `row`.
+    pub fn record_own_group_row(&mut self, id: ClientId, submission: SubmissionId, row: u64) -> Result<()> {
+        self.update_conversation(id, |conversation| {
+            conversation.outgoing.record_group_row(submission, row);
+            Vec::new()
+        })
+    }
+
     /// Resends the texts and the notices that can have been in a row from `first_lost_row` on.
     pub(in crate::store) fn handle_group_rollback(&mut self, first_lost_row: u64) -> Result<()> {
         self.lower_group_floors(first_lost_row)?;

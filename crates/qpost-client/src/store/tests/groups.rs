@@ -44,6 +44,7 @@ fn create_reading(round: Round) -> Reading<'static> {
         epoch_rounds: 100,
         has_unread_owner_cell: false,
         has_undelivered_text: false,
+        has_unread_own_line: false,
         list_key: &LIST_KEY,
     }
 }

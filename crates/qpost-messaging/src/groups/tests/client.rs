@@ -277,6 +277,10 @@ impl Client {
             epoch_rounds: network.retention_rounds,
             has_unread_owner_cell: self.find_unread_row(network, OWNER).is_some(),
             has_undelivered_text: self.conversation.outgoing.has_undelivered_message(),
+            has_unread_own_line: self
+                .streams
+                .get(&self.id)
+                .is_some_and(|own| !own.unread_lines.is_empty() || !own.unread_cells.is_empty()),
             list_key: &LIST_KEY,
         };
         let new_lines = std::mem::replace(&mut self.size, size).line_count..size.line_count;
@@ -367,6 +371,9 @@ impl Client {
         self.keys.extend(keys.map(|key| *key.expose_bytes()));
         // The scan of `qpost-client` gives this notice, which its reading model tests.
         let mut has_expiry = false;
+        if let Some(own) = self.streams.get_mut(&self.id) {
+            own.unread_lines.retain(|&line| group.is_searching_own_cells() && line >= network.get_first_line());
+        }
         for (&writer, stream) in &mut self.streams {
             let lines = stream.unread_lines.extract_if(..network.get_first_line(), |_| true);
             let cells = stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true);
@@ -387,6 +394,10 @@ impl Client {
                 let (id, link_key) =
                     (SubmissionId { round: cell_round, client: writer }, network.link_keys[writer.0 as usize]);
                 let cell = group.open_cell(id, &link_key, row, body);
+                if writer == self.id {
+                    cell.iter().for_each(|_| self.conversation.outgoing.record_group_row(id, row));
+                    continue;
+                }
                 if matches!(cell, Some(OpenedCell::Rejected)) && group.list_writers().contains(&writer) {
                     self.excluded_indices.extend(texts);
                 }

@@ -108,6 +108,7 @@ fn create_reading(round: Round) -> Reading<'static> {
         epoch_rounds: 1 << 20,
         has_unread_owner_cell: false,
         has_undelivered_text: false,
+        has_unread_own_line: false,
         list_key: &LIST_KEY,
     }
 }

@@ -366,20 +366,25 @@ fn returning_member_gets_no_omission_for_a_key_that_it_has() {
     assert!(matches!(cell, Some(OpenedCell::Accepted { omissions, .. }) if omissions.is_empty()), "W533");
 }
 
-/// Returns the messages of a writer that is removed from row 30 on, and whose text was confirmed with 31 rows, and the held ones.
-fn send_text_around_removal() -> (Conversation, Vec<u64>) {
+/// Returns the messages of a writer that is removed from row 30 on, and whose text in `row` was confirmed with 31 rows, and the held ones.
+fn send_text_around_removal(row: u64) -> (Conversation, Vec<u64>) {
     let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(29));
     let mut conversation = Conversation::default();
     send_text(&mut writer, &mut conversation, 1, 31).unwrap();
     apply_change(&mut owner, Change::Remove(MEMBER), 3);
     writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
-    let held_ids = writer.list_held_texts(&conversation.outgoing, 4);
+    writer.update_audiences(&mut conversation.outgoing);
+    assert!(writer.poll_new_epochs(&create_reading(4)).iter().any(|(id, _)| *id == MEMBER));
+    assert_eq!(writer.list_held_texts(&conversation.outgoing, 4), [0; 0], "W534");
+    conversation.outgoing.record_group_row(SubmissionId { round: 1, ..SUBMISSION }, row);
+    apply_reading(&mut writer, 5);
+    let held_ids = writer.list_held_texts(&conversation.outgoing, 5);
     (conversation, held_ids)
 }
 
 #[test]
 fn last_held_text_returns_its_sequence_number() {
-    let (Conversation { mut outgoing, .. }, held_ids) = send_text_around_removal();
+    let (Conversation { mut outgoing, .. }, held_ids) = send_text_around_removal(30);
     outgoing.hold_group_texts(&held_ids);
     outgoing.handle_deletion(|id| held_ids.contains(&id));
     assert_eq!((held_ids, outgoing.get_next_sequence()), (vec![1], 0), "W535");
@@ -387,9 +392,8 @@ fn last_held_text_returns_its_sequence_number() {
 
 /// The text was committed in its own round, two before the removal, and its writer got the confirmation late.
 #[test]
-#[should_panic(expected = "W534")]
 fn text_that_was_committed_before_the_removal_of_its_absent_writer_is_not_held() {
-    assert_eq!(send_text_around_removal().1, [0; 0], "W534");
+    assert_eq!(send_text_around_removal(10).1, [0; 0], "W534");
 }
 
 /// The owner learns of the departure only after the member has joined again, and starts a new membership after the text's audience.
