@@ -483,6 +483,7 @@ fn restored_owner_writes_only_after_a_reply_has_restored_a_removal() {
     for replier in [0, 1] {
         let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
         apply_reading(&mut owner, 11);
+        deliver_snapshots(&mut owner);
         assert!(!can_send_text(&owner, 11) && owner.count_pending_notices()[1] > 0, "L531");
         deliver_reply(&mut members[replier], &mut owner);
         assert_eq!(list_member_ids(&owner), [0, 1], "L531: member {replier} has replied");
@@ -581,4 +582,19 @@ fn closing_owner_resends_a_text_that_a_restart_has_lost() {
     apply_reading(&mut owner, 3);
     conversation.outgoing.handle_rollback(25);
     assert_eq!(owner.list_held_texts(&conversation.outgoing, 4), [0; 0], "W605");
+}
+
+#[test]
+fn directed_tests_fail_without_their_rules() {
+    let mutations: [(Rule, fn()); 4] = [
+        (Rule::CollectMemberLists, restored_owner_writes_only_after_a_reply_has_restored_a_removal),
+        (Rule::RefuseRemovedMember, writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member),
+        (Rule::DeliverOlderKeyFirst, text_to_a_new_membership_waits_for_the_delivery_of_an_earlier_one),
+        (Rule::SearchOwnCells, text_that_was_committed_before_the_removal_of_its_absent_writer_is_not_held),
+    ];
+    for (rule, run_test) in mutations {
+        REMOVED_RULE.set(Some(rule));
+        assert!(std::panic::catch_unwind(run_test).is_err(), "the test passes without {rule:?}");
+    }
+    REMOVED_RULE.set(None);
 }
