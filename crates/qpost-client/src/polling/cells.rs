@@ -179,6 +179,12 @@ impl UnreadCells {
         self.sum_by_owner(self.iter_finished_senders(round).map(|sender| (sender, 1)))
     }
 
+    /// Returns each client's unread cells whose reply did not decrypt.
+    pub(super) fn count_invalid_cells(&self) -> BTreeMap<Option<ClientId>, u32> {
+        let invalid_cells = self.cells.iter().filter(|(_, cell)| cell.body_hash.is_some());
+        self.sum_by_owner(invalid_cells.map(|(key, _)| (key.sender, 1)))
+    }
+
     /// Returns the class of each sender in `round`, unless it is 0.
     pub fn list_classes(&self, round: Round) -> BTreeMap<Option<ClientId>, u32> {
         let counts = self.count_recent_cells(round);

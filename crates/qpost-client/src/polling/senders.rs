@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use qpost_messaging::messages::files::MAX_CHUNK_COUNT;
+use qpost_messaging::messages::files::MAX_UNCONFIRMED_CHUNKS;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,10 @@ use crate::error::Result;
 
 /// The unread and recent cells from which a client floods, apart from those of its files. The longest text has fewer.
 const MIN_FLOOD_CELLS: u32 = 20;
-/// The most cells of one client that count as those of files.
-const MAX_FILE_CELLS: u32 = MAX_CHUNK_COUNT as u32;
-/// The finished cells of a client after which the caption of its file has probably been read.
+/// The most unread cells of one client that count as those of files. It sends no further chunk without a receipt.
+const MAX_FILE_CELLS: u32 = MAX_UNCONFIRMED_CHUNKS as u32;
+/// The finished cells of a client after which the caption of its file has probably been read. As many invalid ones show that it
+/// sends no file.
 const MIN_FINISHED_CELLS: u32 = 12;
 /// The mailboxes whose clients one fetch looks up. Each lookup verifies signatures.
 const MAX_OWNER_LOOKUPS: usize = 256;
@@ -29,7 +30,7 @@ pub(super) struct SenderRecords {
     flood_counts: BTreeMap<ClientId, u32>,
     /// The highest row that has expired with a cell of each, and the fewest of its cells that have.
     expiries: BTreeMap<ClientId, (u64, u64)>,
-    /// By client with many recent cells, the most chunks that its latest captions have announced. It outlasts their deletion.
+    /// By client with many recent cells, the most cells of files that its latest captions have announced. It outlasts their deletion.
     #[serde(skip)]
     file_cell_counts: BTreeMap<ClientId, u32>,
 }
@@ -75,7 +76,7 @@ impl Backlog {
         for owner in self.cells.count_finished_cells(round).into_keys() {
             if let Some(id) = owner.filter(|_| totals.get(&owner) >= Some(&MIN_GROUP_FLOOD_CELLS)) {
                 let file_count = file_counts.entry(id).or_default();
-                *file_count = count_file_cells(id)?.clamp(*file_count, MAX_FILE_CELLS);
+                *file_count = count_file_cells(id)?.max(*file_count);
             }
         }
         Ok(())
@@ -85,15 +86,19 @@ impl Backlog {
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
         let mut totals = self.cells.sum_by_owner(counts.clone());
-        for (&owner, &file_count) in &self.senders.file_cell_counts {
+        let finished_counts = self.cells.count_finished_cells(round);
+        for (&owner, &announced_count) in &self.senders.file_cell_counts {
+            let file_count = announced_count.min(MAX_FILE_CELLS + finished_counts.get(&Some(owner)).unwrap_or(&0));
             totals.entry(Some(owner)).and_modify(|total| *total = total.saturating_sub(file_count));
         }
         let mut group_counts = Vec::from_iter(totals.values().copied().filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));
         group_counts.sort_unstable();
-        let finished_counts = self.cells.count_finished_cells(round);
+        let invalid_counts = self.cells.count_invalid_cells();
         let get_min_count = |owner| match group_counts.len() {
             size @ MIN_GROUP_SIZE.. => (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS),
-            _ if finished_counts.get(&owner) >= Some(&MIN_FINISHED_CELLS) => MIN_FLOOD_CELLS,
+            _ if finished_counts.get(&owner).max(invalid_counts.get(&owner)) >= Some(&MIN_FINISHED_CELLS) => {
+                MIN_FLOOD_CELLS
+            }
             _ => MIN_FLOOD_CELLS + MAX_FILE_CELLS,
         };
         let is_flooder = |owner| totals[&owner] >= get_min_count(owner);

@@ -28,12 +28,12 @@ impl<Raw: Readable> Records<Raw> {
         Ok(backlog)
     }
 
-    /// Returns the chunks of the files among the latest messages from `peer`.
+    /// Returns the chunks and captions of the files among the latest messages from `peer`.
     pub fn count_file_cells(&self, peer: ClientId) -> Result<u32> {
         let entries = self.list_last_entries(peer, 0..u64::MAX, RECENT_MESSAGE_COUNT)?;
         let received = entries.into_iter().filter(|entry| entry.get_outbox_id().is_none());
         received
-            .map(|entry| Ok(self.find_manifest(entry.reference)?.map_or(0, |file| u32::from(file.chunk_count))))
+            .map(|entry| Ok(self.find_manifest(entry.reference)?.map_or(0, |file| u32::from(file.chunk_count) + 1)))
             .sum()
     }
 }

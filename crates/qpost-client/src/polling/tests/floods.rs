@@ -185,14 +185,15 @@ fn client_with_140_mailboxes_delays_no_single_message_and_is_named() {
     model.run_round(0);
     let find_owner = |mailbox| Ok(Some(if mailbox == ClientId(SENDER) { mailbox } else { ClientId(0) }));
     model.backlog.update_senders(model.inputs.round, find_owner, |_| Ok(0)).unwrap();
+    assert!(model.read_mail(&[]) <= 3);
+    // Until some are read, they can be the cells of files.
+    model.run_rounds(2);
     model.backlog.record_floods(model.inputs.round);
     assert_eq!(model.backlog.list_flooders().into_iter().map(|(_, count)| count).sum::<u64>(), 280);
-    assert!(model.read_mail(&[]) <= 3);
 }
 
 /// Each has a caption and 28 chunks.
 #[test]
-#[should_panic(expected = "W435")]
 fn sender_of_six_photos_is_no_flooder() {
     let mut model = return_after_flood(174, &[], 174, 10);
     for _ in 0..10 {
@@ -203,9 +204,22 @@ fn sender_of_six_photos_is_no_flooder() {
     }
 }
 
+/// The sender has 1 MiB without a receipt, and sends more while the recipient reads that.
+#[test]
+fn sender_of_twenty_photos_is_no_flooder() {
+    let mut model = return_after_flood(300, &[], 300, 10);
+    for _ in 0..100 {
+        model.deliver_cells(model.inputs.round, &[SENDER], true);
+        model.run_round(0);
+        model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(20 * 29)).unwrap();
+        model.backlog.record_floods(model.inputs.round);
+        assert!(model.backlog.list_flooders().is_empty(), "W435: the sender of the files is named");
+    }
+}
+
 #[test]
 fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion() {
-    for (cell_count, file_count, expected) in [(25, 24, false), (147, 146, false), (25, 0, true), (200, 199, true)] {
+    for (cell_count, file_count, expected) in [(25, 24, false), (147, 146, false), (25, 0, true), (400, 399, true)] {
         let (mut model, mut is_named) = (return_after_flood(cell_count, &[], cell_count, 10), false);
         for round_count in 0..10 {
             model.run_round(0);

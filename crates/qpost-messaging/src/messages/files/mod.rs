@@ -21,7 +21,7 @@ pub use manifest::{EncryptedFile, FileManifest, MAX_FILE_BYTES};
 pub(super) use name::MAX_NAME_BYTES;
 pub use name::sanitize_file_name;
 pub use receiving::{FileAction, FileEntry, FileHistory, IncomingFiles, PartialProgress};
-pub use sending::{FileProgress, OutgoingFiles, Transfer};
+pub use sending::{FileProgress, MAX_UNCONFIRMED_CHUNKS, OutgoingFiles, Transfer};
 pub use transfer_list::TransferList;
 
 use super::id::MessageId;

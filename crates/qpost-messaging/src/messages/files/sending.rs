@@ -15,7 +15,7 @@ use crate::messages::unconfirmed::{MAX_AWAITED_RESENDS, Transition, TransitionKi
 use crate::rules::is_rule_enabled;
 
 /// The most chunks that are sent without a receipt: 1 MiB. An absent recipient has to fetch them all before any later text.
-const MAX_UNCONFIRMED_CHUNKS: usize = 2 * MAX_CHUNK_COUNT as usize;
+pub const MAX_UNCONFIRMED_CHUNKS: usize = 2 * MAX_CHUNK_COUNT as usize;
 /// The session requests that may cause a query for one file. A peer cannot make a file repeat at will, because the gaps between
 /// its chunks show when this client writes to others.
 const MAX_REQUESTED_QUERIES: u8 = 3;
