@@ -15,6 +15,7 @@ a client that restarts across the change still waits for the reply.
 
 **Cost.** A cell that was committed just before such a change, and not yet confirmed, is sent twice. The recipient drops the duplicate.
 
-**W442 remains in part.** The stranded submission arrives without its sender once the key holders return, which
-`stranded_text_arrives_without_its_sender_once_the_key_holders_return` shows, and which held before. The outbox still shows `resending` meanwhile, because a
-confirmation does not distinguish a stranded submission from a rejected or voided one. `stranded_text_keeps_the_state_saved` is expected to fail.
+**Fix of W442.** The stranded submission arrives without its sender once the key holders return
+(`stranded_text_arrives_without_its_sender_once_the_key_holders_return`). Its message therefore stays `saved` during that resend, also if the resend is
+refused. `stranded_text_keeps_the_state_saved` failed before. A client that restarts across the change, and a file's chunks, still show `resending`,
+because a confirmation does not distinguish a stranded submission from a rejected or voided one.

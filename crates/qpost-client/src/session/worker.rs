@@ -438,7 +438,16 @@ impl Worker {
         let unresolved = pending.unresolved.iter().filter(|(round, _)| (first_round..id.round).contains(round));
         let stranded = unresolved.filter(|(_, payload)| payload.as_ref().is_some_and(is_original));
         let ids = Vec::from_iter(stranded.map(|(&round, _)| SubmissionId { round, ..id }));
-        ids.into_iter().try_for_each(|id| self.record_lost_submission(records, id))
+        ids.into_iter().try_for_each(|id| {
+            self.repeat_saved_parts(records, id, true)?;
+            self.record_lost_submission(records, id)
+        })
+    }
+
+    /// Calls [`Transaction::repeat_saved_parts`] for the unresolved submission `id`, whose failure then changes no state of a text.
+    fn repeat_saved_parts(&mut self, records: &mut Transaction, id: SubmissionId, is_stranded: bool) -> Result<()> {
+        let Some(Some(payload)) = self.get_mailbox(id).pending.unresolved.get(&id.round) else { return Ok(()) };
+        records.repeat_saved_parts(id, payload.peer, is_stranded)
     }
 
     /// Resends the cell of `id`, and keeps it for [`Self::apply_late_deliveries`] if it has parts for one contact. A message to
@@ -508,6 +517,7 @@ impl Worker {
                 Outcome::Pending => {}
                 // Clients read the last lines of a page only once, and a gateway can alter that reading.
                 Outcome::Delivered if needs_repetition && is_announcement => {
+                    self.repeat_saved_parts(records, id, false)?;
                     self.resolve_submission(records, id, CellOutcome::Failed)?
                 }
                 Outcome::Delivered => {

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 
 use qpost_keystore::Identity;
 use qpost_messaging::is_rule_enabled;
-use qpost_messaging::messages::{Conversation, ResendTimeouts};
-use qpost_protocol::{ClientId, Round};
+use qpost_messaging::messages::{Conversation, IdleScope, ResendTimeouts};
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::PublicFiles;
 use serde::{Deserialize, Serialize};
 
 use super::task_index::Task;
 use super::{ALL_KEYS, SINGLE_KEY, Table, Transaction};
+use crate::Event;
 use crate::error::Result;
 
 /// By outbox identifier, for each message that was queued again or has timed out after it had been saved.
@@ -79,6 +80,16 @@ impl Transaction<'_> {
                 records.apply_transitions(peer.conversation.outgoing.handle_timeouts(round, timeouts))
             })?;
         }
+        Ok(())
+    }
+
+    /// Applies [`qpost_messaging::messages::Outgoing::handle_repetition`] to `peer`. A cell that `is_stranded` waits for its absent key
+    /// holders, and the observer learns of its resend.
+    pub fn repeat_saved_parts(&mut self, submission: SubmissionId, peer: ClientId, is_stranded: bool) -> Result<()> {
+        let ids = self.update_peer_in_scope(peer, IdleScope::Neighbors(Vec::new()), |_, peer| {
+            Ok(peer.conversation.outgoing.handle_repetition(submission))
+        })?;
+        self.events.extend(ids.into_iter().flatten().filter(|_| is_stranded).map(|id| Event::Resend { id }));
         Ok(())
     }
 

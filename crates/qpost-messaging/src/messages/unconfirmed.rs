@@ -132,11 +132,26 @@ impl UnconfirmedMessage {
             self.parts[index] = old.apply_outcome(submission, outcome);
             if old != Transmission::Queued && self.parts[index] == Transmission::Queued {
                 self.lost_parts.extend((old == Transmission::Saved(submission)).then_some((submission, index)));
-                transitions.extend(self.report_resend());
+                // A message that is still reported as saved has an earlier submission, which this one has only repeated.
+                if old == Transmission::Saved(submission) || self.reported_stage < Stage::Saved {
+                    transitions.extend(self.report_resend());
+                }
             }
         }
         self.lost_parts.retain(|&(_, index)| self.parts[index].get_stage() < Stage::Delivered);
         self.lost_parts.drain(..self.lost_parts.len().saturating_sub(CONFIRMED_SUBMISSION_COUNT));
+    }
+
+    /// Queues the saved parts of `submission` again, without a change of the reported stage. Returns whether there was one.
+    pub fn repeat_parts(&mut self, submission: SubmissionId) -> bool {
+        let old_count = self.lost_parts.len();
+        for (index, part) in
+            self.parts.iter_mut().enumerate().filter(|(_, part)| **part == Transmission::Saved(submission))
+        {
+            *part = Transmission::Queued;
+            self.lost_parts.push((submission, index));
+        }
+        self.lost_parts.len() > old_count
     }
 
     /// Queues every part. No outcome of an earlier submission counts afterwards.

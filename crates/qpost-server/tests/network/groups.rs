@@ -237,7 +237,6 @@ fn announcements_reach_online_and_absent_clients_only_from_the_current_announcer
 
 /// An announcement in the last lines of a page is sent again.
 #[test]
-#[should_panic(expected = "W507")]
 fn saved_announcement_keeps_its_state_without_a_fault() {
     let mut cluster = start_cluster(4, 2, Default::default());
     cluster.set_announcers(0..1);

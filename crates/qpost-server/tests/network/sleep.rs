@@ -161,7 +161,6 @@ fn stranded_text_arrives_without_its_sender_once_the_key_holders_return() {
 }
 
 #[test]
-#[should_panic(expected = "W442")]
 fn stranded_text_keeps_the_state_saved() {
     let mut cluster = strand_text_until_resend();
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());

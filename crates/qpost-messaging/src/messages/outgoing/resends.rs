@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use qpost_protocol::Round;
 use qpost_protocol::parameters::FETCH_CELLS;
+use qpost_protocol::{Round, SubmissionId};
 
 use super::Outgoing;
 use crate::messages::id::MessageId;
@@ -32,6 +32,13 @@ impl Outgoing {
     fn requeue_messages(&mut self, is_selected: impl Fn(MessageId, &UnconfirmedMessage) -> bool) -> Vec<Transition> {
         let messages = self.messages.iter_mut().filter(|(id, message)| is_selected(**id, message));
         messages.filter_map(|(_, message)| message.requeue_parts()).collect()
+    }
+
+    /// Sends the saved parts of `submission` once more, although it can still arrive. Their messages stay saved. Returns the outbox
+    /// identifiers of those.
+    pub fn handle_repetition(&mut self, submission: SubmissionId) -> Vec<u64> {
+        let messages = self.messages.values_mut();
+        messages.filter_map(|message| message.repeat_parts(submission).then_some(message.outbox_id)?).collect()
     }
 
     /// Resends the delivered messages before the confirmed `successor_id` that were not submitted after `successor_round`.
