@@ -4,15 +4,12 @@
 
 **Cause.** A new backup omitted the restored secret after any deletion, because a file outlasts the erasure of that secret.
 
-**Fix.** It inherits the secret and its due erasure if the deleted messages are older than the secret: no message has arrived since
-the restore, and the secret has inherited no earlier one.
+**Fix.** A new backup inherits the secret for as long as the device has it, with its due erasure. A first fix did so only if no message
+had arrived since the restore, and otherwise printed a warning.
 
 **Test.** `backup_after_a_deletion_reads_the_waiting_mail_and_keeps_the_erasure_due`.
 
-**Limit.** Otherwise the secret decrypts the deleted message and the waiting mail alike. The file then still omits it, and
-`client backup` says to keep the earlier file, with which `client recover` reads that mail. An inherited secret decrypts a resend
-of a deleted message that was submitted after the restored backup.
+**Cost.** A file from between a deletion and the next reading decrypts the recorded cell of the deleted message, as the restored file does.
+`client backup` says so. One key decrypts that cell and the waiting mail, so no file can have only the latter.
 
-**Open (L549).** Once the secret is erased, a text of a contact that has not read the session request needs a resend or
-`client recover`. One secret serves all contacts, so keeping it would keep the deleted message decryptable.
-`text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail` is expected to fail.
+[L549](L549-secret-erased-needlessly.md) concerns the device's own secret.

@@ -144,7 +144,7 @@ pub(crate) fn create_backup(client: &Client, passphrase: Option<Passphrase>) -> 
         None => matches!(identity, Protected::Plain(_)),
     };
     refuse_replaced_identity(client, &identity)?;
-    let restored_secret = client.store.read(|records| records.load_exportable_secret())?;
+    let restored_secret = client.store.read(|records| records.load_backup_secret())?;
     let key_pair = may_create_key.then(|| create_key_pair(client, restored_secret)).flatten();
     encrypt_snapshot(client, identity, key_pair.as_ref()).inspect_err(|_| {
         // A key that remains is unconfirmed, and its secret exists nowhere.
@@ -308,9 +308,9 @@ impl Client {
         self.run_blocking(|client| client.store.forget_backup_keys()).await
     }
 
-    /// Erases the secret of the restored backup now if it may decrypt an erased message, although waiting mail may need it.
+    /// Erases the secret of the restored backup now, although waiting mail may need it.
     pub async fn erase_backup_secret(&self) -> Result<()> {
-        self.run_blocking(|client| client.store.update(|records| records.erase_exposing_secret())).await
+        self.run_blocking(|client| client.store.update(|records| records.erase_backup_secret())).await
     }
 
     /// Decrypts the kept undecryptable cells with the keys of `backup`, which `passphrase` protects. It stores none of them.

@@ -468,6 +468,7 @@ impl Reader {
         };
         records.decrypt_cells(&self.secret, watermarks)?;
         records.read_messages(&self.secret, watermarks, is_revoked)?;
-        self.read_group_messages(records, common)
+        self.read_group_messages(records, common)?;
+        records.apply_pending_timers(&watermarks)
     }
 }

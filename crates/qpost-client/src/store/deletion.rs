@@ -26,7 +26,7 @@ impl Transaction<'_> {
         self.mark_read(peer, end_position)?;
         self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
         self.delete_entries(peer, &entries, true)?;
-        if is_rule_enabled!(EraseSecretAtDeletion) {
+        if self.has_exposed_entry(peer, &entries)?.unwrap_or(true) && is_rule_enabled!(EraseSecretAtDeletion) {
             self.schedule_secret_erasure()?;
         }
         Ok(entries.len() as u64)
@@ -38,7 +38,6 @@ impl Transaction<'_> {
             MessageReference::Inbox(index) => {
                 // The record is under the key of its conversation, which can be a group.
                 let peer = self.get(INBOX, (index, 0, 0))?.ok_or(ClientError::UnknownReceivedMessage(index))?.peer;
-                self.schedule_secret_erasure()?;
                 vec![(peer, reference)]
             }
             MessageReference::Outbox(id) => {
@@ -50,6 +49,9 @@ impl Transaction<'_> {
         messages.into_iter().try_for_each(|(peer, reference)| {
             let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?;
             entries.retain(|entry| entry.reference == reference);
+            if self.has_exposed_entry(peer, &entries)?.unwrap_or(matches!(reference, MessageReference::Inbox(_))) {
+                self.schedule_secret_erasure()?;
+            }
             self.delete_selected_entries(peer, &entries)
         })
     }

@@ -14,14 +14,13 @@ use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
-use super::restores::{BACKUP_SECRET, DUE_ERASURE_VERSION, DUE_SECRET_ERASURE, FILE_IDENTITY, Restore};
+use super::restores::{BACKUP_SECRET, FILE_IDENTITY, Restore};
 use super::sealed_messages::{CIPHERTEXT_VERSION, CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
 use super::v1_conversations::{V1_EPHEMERAL_KEYS, V1_SEALED_TEXTS};
 use super::{
-    DUE_REQUESTS, INBOX, OUTBOX_TEXTS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records, SINGLE_KEY, Store, Table,
-    Transaction,
+    DUE_REQUESTS, INBOX, OUTBOX_TEXTS, RATCHETS, RESTORED_REQUEST_STATE, Readable, Records, Store, Table, Transaction,
 };
 use crate::error::Result;
 
@@ -40,7 +39,6 @@ const OMITTED_TABLES: &[u8] = &[
     PAGE_SESSIONS.0,
     ANNOUNCEMENTS.0,
     BACKUP_SECRET.0,
-    DUE_SECRET_ERASURE.0,
     FILE_IDENTITY.0,
 ];
 
@@ -76,10 +74,6 @@ impl<Raw: Readable> Records<Raw> {
             } else if !OMITTED_TABLES.contains(&key.0) && !LOCAL_TABLES.contains(&key.0) {
                 exported.push(ExportedRecord { key, peer: None, record });
             }
-        }
-        if self.is_secret_erasure_due()? && self.load_exportable_secret()?.is_some() {
-            let key = DUE_SECRET_ERASURE.to_raw_key(SINGLE_KEY);
-            exported.push(ExportedRecord { key, peer: None, record: encode_record(DUE_ERASURE_VERSION, &()) });
         }
         for (peer, id) in self.list_disappeared_ids()? {
             let key = (peer.0.into(), id.0, 0);

@@ -1,6 +1,7 @@
 //! The timers of the messages that were written after a change of their conversation's setting, but without knowledge of it.
 //!
-//! The clock of an offline device can be wrong, so the rounds in which the setting and the message have left bound their times.
+//! The clock of an offline device can be wrong. A setter therefore confirms the time of its change once it is online. Otherwise the
+//! round in which the setting has left bounds its time, and so does that of the message.
 
 use std::collections::BTreeMap;
 
@@ -8,17 +9,24 @@ use qpost_messaging::UnreadCells;
 use qpost_messaging::messages::{RoundTimes, SettingHistory, TimerSetting};
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, Round};
+use qpost_runtime::BootTime;
 
 use super::timeline::MessageReference;
-use super::{ALL_KEYS, Readable, Records, SINGLE_KEY, Table, Transaction};
-use crate::MessageState;
+use super::timer_clock::MIN_ERROR_MILLIS;
+use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
+use crate::{MessageState, is_group_id};
+
+/// The peer, the position and the reference of a message, and the time of its writing.
+type PendingTimer = (ClientId, u64, MessageReference, u64);
 
 /// By peer.
 const SETTING_HISTORIES: Table<SettingHistory> = Table::with_version(224, 1);
-/// By outbox identifier: the peer, position, identifier and time of each message that was written under a setting that this client
-/// has learned since. An unread cell of the peer can still show that another setting had replaced that one.
-const PENDING_TIMERS: Table<(ClientId, u64, u64, u64)> = Table::with_version(225, 1);
+/// By peer and position: each message that was written under a setting that its writer had
+/// missed. An unread cell can still show that another setting had replaced that one.
+const PENDING_TIMERS: Table<PendingTimer> = Table::with_version(225, 1);
+/// By peer, until the client is next online: its latest change, with the identifier and the Unix time of the boot that it implies.
+const OWN_CHANGES: Table<(TimerSetting, u128, u64)> = Table::with_version(231, 1);
 /// By each peer whose history has a setting without a start.
 const UNDATED_HISTORIES: Table<ClientId> = Table::with_version(226, 1);
 /// Those of the latest submission.
@@ -28,6 +36,20 @@ impl<Raw: Readable> Records<Raw> {
     fn load_setting_history(&self, peer: ClientId) -> Result<SettingHistory> {
         let history = self.get(SETTING_HISTORIES, (peer.0.into(), 0, 0))?;
         history.map_or_else(|| self.get_timer_setting(peer).map(SettingHistory::from_setting), Ok)
+    }
+
+    /// Returns whether an unread cell can have a setting that the conversation with `peer` had at `unix_millis`.
+    fn has_unread_setting(&self, peer: ClientId, unix_millis: u64, unread_cells: &impl UnreadCells) -> Result<bool> {
+        let has_cell = |setter| unread_cells.get_watermark(setter).lowest_pending_row.is_some();
+        if !is_group_id(peer) {
+            return Ok(has_cell(peer));
+        }
+        let owner = self.find_group(peer)?.and_then(|group| group.owner);
+        // Each round adds at most one line.
+        let round_millis = self.get(ROUND_TIMES, SINGLE_KEY)?.map_or(1, |times| times.round_millis.max(1));
+        let later_line_count = self.unix_millis.saturating_sub(unix_millis) / round_millis;
+        Ok(owner.is_some_and(has_cell)
+            || self.find_group_scan(peer)?.is_some_and(|scan| scan.has_unread_lines(later_line_count)))
     }
 
     /// Applies [`RoundTimes::bound_written_time`], if the message has left.
@@ -56,7 +78,31 @@ impl Transaction<'_> {
     /// The caller then updates the current setting of `peer`.
     pub(super) fn add_to_setting_history(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let mut history = self.load_setting_history(peer)?;
-        if history.add_setting(setting) { self.store_setting_history(peer, &history) } else { Ok(()) }
+        let is_new = history.add_setting(setting);
+        if setting.is_time_confirmed && history.confirm_setting(setting) {
+            self.schedule_missed_timers(peer, &history)?;
+        } else if !is_new {
+            return Ok(());
+        }
+        self.store_setting_history(peer, &history)
+    }
+
+    /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
+    pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
+        let Some(BootTime { boot_id, uptime_millis }) = self.boot_time else { return Ok(()) };
+        self.insert(OWN_CHANGES, (peer.0.into(), 0, 0), &(setting, boot_id, unix_millis.saturating_sub(uptime_millis)))
+    }
+
+    /// Confirms the time of the user's latest change for `peer`, if the servers' time and the uptime since then agree with it.
+    fn confirm_own_change(&mut self, peer: ClientId) -> Result<()> {
+        let key = (peer.0.into(), 0, 0);
+        let Some((mut setting, boot_id, boot_unix_millis)) = self.get(OWN_CHANGES, key)? else { return Ok(()) };
+        self.remove(OWN_CHANGES, key)?;
+        setting.is_time_confirmed = self.boot_time.is_some_and(|time| {
+            time.boot_id == boot_id
+                && self.unix_millis.abs_diff(boot_unix_millis + time.uptime_millis) < MIN_ERROR_MILLIS
+        });
+        self.record_setting(peer, setting)
     }
 
     pub(super) fn copy_setting_history(&mut self, source_peer: ClientId, target_peer: ClientId) -> Result<()> {
@@ -76,6 +122,7 @@ impl Transaction<'_> {
     /// Applies [`Self::record_setting_round`] to each setting without a start, because this client is online in `round`.
     pub(super) fn date_settings(&mut self, round: Round) -> Result<()> {
         for peer in self.list_values(UNDATED_HISTORIES, ALL_KEYS, usize::MAX)? {
+            self.confirm_own_change(peer)?;
             let mut settings = self.load_setting_history(peer)?.list_undated_settings().into_iter();
             settings.try_for_each(|setting| self.record_setting_round(peer, setting, round))?;
         }
@@ -83,7 +130,7 @@ impl Transaction<'_> {
     }
 
     /// Gives the message at `position` the setting that its conversation had at `written_unix_millis`, if that is shorter.
-    pub(super) fn apply_missed_setting(
+    fn apply_missed_setting(
         &mut self,
         peer: ClientId,
         position: u64,
@@ -94,40 +141,75 @@ impl Transaction<'_> {
         setting.map_or(Ok(()), |setting| self.shorten_lifetime(peer, position, reference, setting))
     }
 
-    /// Adds the messages to `peer` that have missed a setting of `history` and lack a receipt to [`PENDING_TIMERS`]. The peer
-    /// states the round of its setting, so that must not reach the rest of the conversation.
+    /// Applies or schedules [`Self::apply_missed_setting`] for a new received message. Only in a group can a third client have set it.
+    pub(super) fn record_written_time(
+        &mut self,
+        peer: ClientId,
+        position: u64,
+        index: u64,
+        unix_millis: u64,
+    ) -> Result<()> {
+        let reference = MessageReference::Inbox(index);
+        if is_group_id(peer) {
+            self.schedule_missed_timer(&self.load_setting_history(peer)?, (peer, position, reference, unix_millis))
+        } else {
+            self.apply_missed_setting(peer, position, reference, unix_millis)
+        }
+    }
+
+    /// Adds `message` to [`PENDING_TIMERS`] if it has missed a setting of `history`.
+    fn schedule_missed_timer(&mut self, history: &SettingHistory, message: PendingTimer) -> Result<()> {
+        let (peer, position, reference, written_unix_millis) = message;
+        match history.find_longest_setting(written_unix_millis) {
+            Some(setting) if setting.shortens_lifetime(self.get_message_setting(reference)?) => {
+                self.insert(PENDING_TIMERS, (peer.0.into(), position, 0), &message)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Applies [`Self::schedule_missed_timer`] to the messages to `peer` that lack a receipt, and to the received ones of a group. A
+    /// contact states the time of its setting, so that must not reach the rest of the conversation.
     fn schedule_missed_timers(&mut self, peer: ClientId, history: &SettingHistory) -> Result<()> {
         if self.find_contact(peer)?.is_none() {
             return Ok(());
         }
         let messages = self.load_complete_peer(peer)?.conversation.outgoing.list_progress().into_iter();
-        let first_rounds = BTreeMap::from_iter(messages.map(|message| (message.outbox_id, message.first_round)));
+        let messages = BTreeMap::from_iter(messages.map(|message| (message.outbox_id, message)));
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
-            let Some((id, &first_round)) = entry.get_outbox_id().zip(first_rounds.get(&entry.get_outbox_id())) else {
-                continue;
+            let written_unix_millis = match entry.reference {
+                MessageReference::Outbox(id) => {
+                    let Some(message) = messages.get(&Some(id)) else { continue };
+                    self.bound_written_time(message.sent_unix_millis, message.first_round)?
+                }
+                // Its round is not stored, so a time after its arrival counts as unknown.
+                MessageReference::Inbox(index) if is_group_id(peer) => {
+                    let stated_millis = self.get_erasable(INBOX, (index, 0, 0))?.map(|record| record.sent_unix_millis);
+                    stated_millis.filter(|&millis| millis <= entry.unix_millis).unwrap_or(0)
+                }
+                MessageReference::Inbox(_) => continue,
             };
-            let own_setting = self.get_message_setting(entry.reference)?;
-            let unix_millis = self.bound_written_time(self.get_outbox_record(id)?.queued_unix_millis, first_round)?;
-            if history.find_longest_setting(unix_millis).is_some_and(|setting| setting.shortens_lifetime(own_setting)) {
-                self.insert(PENDING_TIMERS, (id, 0, 0), &(peer, entry.position, id, unix_millis))?;
-            }
+            self.schedule_missed_timer(history, (peer, entry.position, entry.reference, written_unix_millis))?;
         }
         Ok(())
     }
 
-    /// Applies [`Self::apply_missed_setting`] to each of [`PENDING_TIMERS`] that has its receipt, or whose peer has no unread cell.
-    pub(super) fn apply_pending_timers(&mut self, unread_cells: &impl UnreadCells) -> Result<()> {
-        for (peer, position, id, written_unix_millis) in self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)? {
+    /// Applies [`Self::apply_missed_setting`] to each of [`PENDING_TIMERS`] that has its receipt, or whose settings are all read.
+    pub fn apply_pending_timers(&mut self, unread_cells: &impl UnreadCells) -> Result<()> {
+        for (peer, position, reference, written_unix_millis) in
+            self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?
+        {
             let entry = self.list_last_entries(peer, position..position + 1, 1)?.pop();
-            if let Some(entry) = entry.filter(|entry| entry.get_outbox_id() == Some(id)) {
-                let state = self.get_outbox_record(id)?.state;
-                if state != MessageState::Read && unread_cells.get_watermark(peer).lowest_pending_row.is_some() {
+            if let Some(entry) = entry.filter(|entry| entry.reference == reference) {
+                let record = entry.get_outbox_id().map(|id| self.get_outbox_record(id)).transpose()?;
+                let has_receipt = record.as_ref().is_some_and(|record| record.state == MessageState::Read);
+                if !has_receipt && self.has_unread_setting(peer, written_unix_millis, unread_cells)? {
                     continue;
                 }
-                self.apply_missed_setting(peer, position, entry.reference, written_unix_millis)?;
-                self.start_sent_timer(id, state)?;
+                self.apply_missed_setting(peer, position, reference, written_unix_millis)?;
+                record.map_or(Ok(()), |record| self.start_sent_timer(record.id, record.state))?;
             }
-            self.remove(PENDING_TIMERS, (id, 0, 0))?;
+            self.remove(PENDING_TIMERS, (peer.0.into(), position, 0))?;
         }
         Ok(())
     }

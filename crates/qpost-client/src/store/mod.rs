@@ -12,6 +12,7 @@ mod disappeared_messages;
 mod drafts;
 mod events;
 mod export;
+mod exposures;
 mod file_transfers;
 mod groups;
 mod held_messages;

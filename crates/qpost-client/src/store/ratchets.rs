@@ -405,6 +405,9 @@ impl Transaction<'_> {
                 self.record_announcement(cell, announcement, ratchet)?;
             }
         }
+        if let Some(payload) = payload.as_ref().filter(|_| is_wrapped_for_secret) {
+            self.record_exposed_payload(cell.sender, payload)?;
+        }
         if let Some(payload) = &payload
             && self.repeats_deleted_text(cell.sender, payload)?
         {

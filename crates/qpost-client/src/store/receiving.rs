@@ -230,20 +230,27 @@ impl Transaction<'_> {
         let bytes = self.take_chunks(sender.id, message.chunks)?;
         let (index, Message { file, original_id, .. }) =
             self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
-        let id = original_id.unwrap_or(id);
+        let (is_exposed, id) = (self.is_message_exposed(sender.id, id)?, original_id.unwrap_or(id));
         self.apply_actions(sender.id, conversation.incoming.discard_partial_message(id))?;
         let Some(index) = index else {
             conversation.incoming.defer_missing_count(missing_count);
-            // The user may have deleted the text that these cells repeat.
-            if self.get_peer_state(sender.id)?.deleted_count > 0 {
-                self.schedule_secret_erasure()?;
-                self.rotate_text_key(sender.id)?;
-            }
-            return Ok(());
+            return self.record_repetition(sender.id, is_exposed);
         };
         file.map_or(Ok(()), |manifest| {
             self.record_caption(sender.id, &mut conversation.files, (id, round), index, &manifest)
         })
+    }
+
+    /// Erases the keys of a repeated message of `sender` if the user may have deleted it. The backup secret may decrypt it if
+    /// `is_exposed`.
+    fn record_repetition(&mut self, sender: ClientId, is_exposed: bool) -> Result<()> {
+        let has_deletion = self.get_peer_state(sender)?.deleted_count > 0;
+        match (is_exposed, has_deletion) {
+            (true, true) => self.schedule_secret_erasure()?,
+            (true, false) => self.record_exposed_repetition(sender)?,
+            (false, _) => {}
+        }
+        if has_deletion { self.rotate_text_key(sender) } else { Ok(()) }
     }
 
     /// Opens the `bytes` of a message from `sender` in the conversation with `peer`, which is that sender or a group. Returns
@@ -274,9 +281,10 @@ impl Transaction<'_> {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?;
         }
         let position = self.append_to_timeline(peer, MessageReference::Inbox(index))?;
+        self.record_message_position(peer.id, chunks.id, position)?;
         self.record_timer((peer.id, sender.id), position, MessageReference::Inbox(index), timer, Some(first_round))?;
         let written_unix_millis = self.bound_written_time(sent_unix_millis, Some(first_round))?;
-        self.apply_missed_setting(peer.id, position, MessageReference::Inbox(index), written_unix_millis)?;
+        self.record_written_time(peer.id, position, index, written_unix_millis)?;
         let (from, from_id) = (sender.name.clone(), sender.id);
         let message = InboxRecord { index, from, from_id, text, missing_count, is_sender_revoked, sent_unix_millis };
         self.insert_text(INBOX, (index, 0, 0), peer.id, &message)?;

@@ -14,8 +14,7 @@ use crate::error::Result;
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
 /// Present while that secret may decrypt the cells of a message that is deleted or has disappeared.
-pub(super) const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, DUE_ERASURE_VERSION);
-pub(super) const DUE_ERASURE_VERSION: u8 = 1;
+const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
 /// Present unless this is the only store that the client has ever had.
 pub(super) const RESTORE: Table<Restore> = Table::new(173);
 /// The identity of the database's file at its latest update.
@@ -42,14 +41,6 @@ impl<Raw: Readable> Records<Raw> {
 
     pub fn load_backup_secret(&self) -> Result<Option<BackupSecret>> {
         self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
-    }
-
-    /// Returns the backup secret, if a new backup may inherit it. A file outlasts the secret's due erasure, so the deleted messages
-    /// must then be older than the secret: all are from the restored backup, which has inherited no earlier secret.
-    pub fn load_exportable_secret(&self) -> Result<Option<BackupSecret>> {
-        let (is_due, has_new_message) =
-            (self.is_secret_erasure_due()?, self.get(PENDING_INDEX_RAISE, SINGLE_KEY)?.is_none());
-        Ok(self.load_backup_secret()?.filter(|secret| !is_due || !(has_new_message || secret.has_inherited_nodes())))
     }
 
     /// Returns whether the backup secret may decrypt an erased message, and is kept only until no cell is unread.
@@ -84,12 +75,13 @@ impl Transaction<'_> {
         self.insert_text(BACKUP_SECRET, SINGLE_KEY, SECRET_OWNER, secret)
     }
 
-    /// Stores the `secret` of an imported backup. The backup has the due erasure of a secret that this one has inherited.
+    /// Stores the `secret` of an imported backup. The backup's exposures and due erasure are those of an inherited secret.
     pub fn import_backup_secret(&mut self, secret: Option<&BackupSecret>) -> Result<()> {
-        match secret {
-            Some(secret) => self.store_backup_secret(secret),
-            None => self.remove(DUE_SECRET_ERASURE, SINGLE_KEY),
+        if !secret.is_some_and(BackupSecret::has_inherited_nodes) {
+            self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
+            self.reset_exposures(secret.is_some())?;
         }
+        secret.map_or(Ok(()), |secret| self.store_backup_secret(secret))
     }
 
     /// Records that the backup secret may decrypt an erased message. The next reading of the mailbox that leaves no cell unread
@@ -106,12 +98,14 @@ impl Transaction<'_> {
         if self.is_secret_erasure_due()? { self.erase_backup_secret() } else { Ok(()) }
     }
 
-    fn erase_backup_secret(&mut self) -> Result<()> {
+    /// Erases the backup secret, although a later cell can need it.
+    pub fn erase_backup_secret(&mut self) -> Result<()> {
         if !self.has_backup_secret()? {
             return Ok(());
         }
         self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
         self.remove(BACKUP_SECRET, SINGLE_KEY)?;
+        self.reset_exposures(false)?;
         self.rotate_key(SECRET_OWNER, KeyKind::Text)
     }
 

@@ -56,7 +56,7 @@ pub(super) struct UnreadEntry {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TimelineEntry {
     pub(super) position: u64,
-    unix_millis: u64,
+    pub unix_millis: u64,
     pub(super) reference: MessageReference,
 }
 

@@ -187,6 +187,7 @@ impl Transaction<'_> {
         // A clock that has been set back must not date the change before earlier texts.
         let unix_millis = self.unix_millis.max(self.read_timer_clock()?.0.timer_millis);
         let setting = self.get_timer_setting(peer)?.create_successor(lifetime_seconds, unix_millis);
+        self.record_own_change(peer, setting, unix_millis)?;
         self.store_unmarked_setting(peer, setting)
     }
 
@@ -196,13 +197,14 @@ impl Transaction<'_> {
     }
 
     /// Adds `setting` to those of the conversation with `peer`, of which the latest is current.
-    fn record_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+    pub(super) fn record_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let old_setting = self.get_timer_setting(peer)?;
         self.add_to_setting_history(peer, setting)?;
-        match old_setting.merge_setting(setting) {
-            new_setting if new_setting == old_setting => Ok(()),
-            new_setting => self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &new_setting),
-        }
+        let is_newer = match setting == old_setting {
+            true => setting.is_time_confirmed && !old_setting.is_time_confirmed,
+            false => old_setting.merge_setting(setting) == setting,
+        };
+        if is_newer { self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &setting) } else { Ok(()) }
     }
 
     /// Gives the new `contact` the result of [`Self::get_contact_setting`].
@@ -217,8 +219,12 @@ impl Transaction<'_> {
     /// be new or restored, or may not have the message yet. Only a message, which the user sees, extends a lifetime.
     pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let setting = setting.clamp_fields();
-        if !setting.shortens_lifetime(self.get_timer_setting(peer)?) {
-            return Ok(());
+        let old_setting = self.get_timer_setting(peer)?;
+        if setting == old_setting {
+            return self.record_setting(peer, setting);
+        }
+        if !setting.shortens_lifetime(old_setting) {
+            return self.add_to_setting_history(peer, setting);
         }
         self.store_unmarked_setting(peer, setting)
     }
@@ -396,8 +402,12 @@ impl Transaction<'_> {
             else {
                 continue;
             };
-            is_exposed_to_backup |= is_exposed && matches!(reference, MessageReference::Inbox(_));
-            entries_by_peer.entry(peer).or_default().extend(self.list_last_entries(peer, position..position + 1, 1)?);
+            let (entries, is_received) = (
+                self.list_last_entries(peer, position..position + 1, 1)?,
+                matches!(reference, MessageReference::Inbox(_)),
+            );
+            is_exposed_to_backup |= self.has_exposed_entry(peer, &entries)?.unwrap_or(is_exposed && is_received);
+            entries_by_peer.entry(peer).or_default().extend(entries);
         }
         for (peer, entries) in entries_by_peer {
             self.record_disappearance(peer, &entries)?;

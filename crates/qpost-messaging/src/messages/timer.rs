@@ -7,22 +7,56 @@ use serde::{Deserialize, Serialize};
 pub const MIN_LIFETIME_SECONDS: u32 = 10;
 /// The highest version of a peer's setting, which leaves room for its successors. It does not depend on a clock, so both ends
 /// compare the same versions.
-const MAX_PEER_VERSION: u64 = u64::MAX / 2;
+const MAX_PEER_VERSION: u64 = CONFIRMED_FLAG / 2;
+/// In an encoded version, the bit of [`TimerSetting::is_time_confirmed`]. It is the highest of five bytes.
+const CONFIRMED_FLAG: u64 = 1 << 34;
 const MAX_HISTORY_LENGTH: usize = 17;
 
 /// The setting of a conversation. Once it has been changed, each message carries its sender's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedSetting", into = "EncodedSetting")]
 pub struct TimerSetting {
     /// The Unix time of the change in seconds, raised above the version that it replaces. A count would repeat after a restore.
     version: u64,
     /// `None` if messages stay.
     pub lifetime_seconds: Option<u32>,
+    /// Whether its setter has since verified the time of the change against the servers'. Comparisons ignore it.
+    pub is_time_confirmed: bool,
+}
+
+type EncodedSetting = (u64, Option<u32>);
+
+impl From<EncodedSetting> for TimerSetting {
+    fn from((version, lifetime_seconds): EncodedSetting) -> Self {
+        let is_time_confirmed = version / CONFIRMED_FLAG == 1;
+        Self {
+            version: if is_time_confirmed { version - CONFIRMED_FLAG } else { version },
+            lifetime_seconds,
+            is_time_confirmed,
+        }
+    }
+}
+
+impl From<TimerSetting> for EncodedSetting {
+    fn from(TimerSetting { version, lifetime_seconds, is_time_confirmed }: TimerSetting) -> Self {
+        (version.min(CONFIRMED_FLAG - 1) + if is_time_confirmed { CONFIRMED_FLAG } else { 0 }, lifetime_seconds)
+    }
+}
+
+impl PartialEq for TimerSetting {
+    fn eq(&self, other: &Self) -> bool {
+        (self.version, self.lifetime_seconds) == (other.version, other.lifetime_seconds)
+    }
 }
 
 impl TimerSetting {
     /// Returns the setting that replaces this one at `unix_millis`.
     pub fn create_successor(self, lifetime_seconds: Option<u32>, unix_millis: u64) -> Self {
-        Self { version: self.version.saturating_add(1).max(unix_millis / 1000), lifetime_seconds }
+        Self {
+            version: self.version.saturating_add(1).max(unix_millis / 1000),
+            lifetime_seconds,
+            is_time_confirmed: false,
+        }
     }
 
     /// Returns a peer's setting within the limits.
@@ -30,6 +64,7 @@ impl TimerSetting {
         Self {
             version: self.version.min(MAX_PEER_VERSION),
             lifetime_seconds: self.lifetime_seconds.map(|seconds| seconds.max(MIN_LIFETIME_SECONDS)),
+            ..self
         }
     }
 
@@ -108,10 +143,18 @@ impl SettingHistory {
         self.0.iter().filter(|(_, start)| start.is_none()).map(|&(setting, _)| setting).collect()
     }
 
+    /// Makes its stated time the start of `setting`. Returns whether that has lowered its start.
+    pub fn confirm_setting(&mut self, setting: TimerSetting) -> bool {
+        self.lower_start(setting, setting.get_stated_millis())
+    }
+
     /// Records that an online client had `setting` in `round`. Returns whether that has lowered its start.
     pub fn record_round(&mut self, setting: TimerSetting, round: Round, times: Option<RoundTimes>) -> bool {
         let stated_millis = setting.get_stated_millis();
-        let new_start = times.map_or(stated_millis, |times| times.bound_setting_start(stated_millis, round));
+        self.lower_start(setting, times.map_or(stated_millis, |times| times.bound_setting_start(stated_millis, round)))
+    }
+
+    fn lower_start(&mut self, setting: TimerSetting, new_start: u64) -> bool {
         let mut entries = self.0.iter_mut().filter(|(other, _)| *other == setting);
         let entry = entries.find(|(_, start)| start.is_none_or(|start| new_start < start));
         entry.map(|(_, start)| *start = Some(new_start)).is_some()
@@ -144,8 +187,19 @@ mod tests {
     }
 
     #[test]
+    fn confirmation_is_encoded_without_a_further_byte() {
+        use qpost_protocol::codec::{decode, encode};
+        let setting = TimerSetting::default().create_successor(Some(60), 1 << 41);
+        assert_eq!(encode(&setting), encode(&((1_u64 << 41) / 1000, Some(60_u32))));
+        let bytes = encode(&TimerSetting { is_time_confirmed: true, ..setting });
+        let decoded: TimerSetting = decode(&bytes).unwrap();
+        assert!(decoded == setting && decoded.is_time_confirmed && bytes.len() == encode(&setting).len());
+    }
+
+    #[test]
     fn change_replaces_an_extreme_setting_and_one_that_a_restore_has_lost() {
-        let extreme = TimerSetting { version: u64::MAX, lifetime_seconds: Some(0) }.clamp_fields();
+        let extreme =
+            TimerSetting { version: u64::MAX, lifetime_seconds: Some(0), is_time_confirmed: false }.clamp_fields();
         let lost = TimerSetting::default().create_successor(None, 5000).create_successor(None, 6000);
         assert_eq!(extreme.lifetime_seconds, Some(MIN_LIFETIME_SECONDS));
         for (other, known) in [(extreme, extreme), (lost, TimerSetting::default())] {

@@ -19,9 +19,8 @@ use crate::output::{print_json, print_line, print_remark};
 
 const LATER_MAIL_DISCLOSURE: &str = "The file also decrypts the mail that you receive later, even after you delete it, \
     until you make two more backups or run `qpost client forget-backups`.";
-const DUE_ERASURE_WARNING: &str = "This restored client has not read its waiting mail since a deletion, so the file can lack \
-    the key of that mail, or have the key of a deleted message. Write another one after the client has been online, and keep \
-    the earlier backup until then.";
+const DUE_ERASURE_WARNING: &str = "The file has the restored backup's key, which your waiting mail needs, and which also decrypts \
+    recorded cells of a deleted message. A backup from after the client has been online lacks that key.";
 
 /// Runs `qpost client backup`.
 pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {

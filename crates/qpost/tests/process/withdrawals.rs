@@ -4,7 +4,9 @@ use std::fs::{self, File};
 
 use crate::files::write_random_file;
 use crate::localnet::NetworkDirectory;
-use crate::support::{assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until};
+use crate::support::{
+    KillOnDrop, assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until,
+};
 
 const SENDER: &str = "--dir net/clients/client0";
 const RECIPIENT: &str = "--dir net/clients/client1";
@@ -66,7 +68,27 @@ fn restored_client_holds_its_queue_until_the_user_decides() {
     assert!(run_qpost(root, "delete --dir restored --sent 1").contains("may still arrive"));
     assert_failure(root, "release --dir restored 0", "does not wait for a release");
     run_qpost(root, "release --dir restored 2");
-    assert!(run_qpost(root, "delete --dir restored --conversation client1").contains("--backup-key"), "L452");
+    assert!(!run_qpost(root, "delete --dir restored --conversation client1").contains("--backup-key"), "L549");
+    run_qpost(root, "delete --dir restored --backup-key");
+    assert_eq!(query_json(root, "client status --dir restored")["backups"]["has_restored_secret"], false);
+}
+
+#[test]
+fn deletion_of_a_text_that_the_restored_key_decrypts_says_how_to_erase_that() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let root = directory.0.path();
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    run_qpost(root, &format!("client backup {RECIPIENT} backup"));
+    run_qpost(root, &format!("send {RECIPIENT} client0 question"));
+    run_qpost(root, &format!("inbox {SENDER} --wait-count 1 --timeout 60"));
+    run_qpost(root, "localnet stop --dir net --client client1");
+    run_qpost(root, &format!("send {SENDER} client1 answer --wait delivered --timeout 60"));
+    run_qpost(root, "client restore --dir restored backup");
+    let process = KillOnDrop(create_command(root, "client run --dir restored --no-proxy").spawn().unwrap());
+    wait_until("the restored client runs", || root.join("restored/api.json").exists());
+    run_qpost(root, "inbox --dir restored --wait-count 1 --timeout 60");
+    drop(process);
+    assert!(run_qpost(root, "delete --dir restored --conversation client0").contains("--backup-key"), "L452");
     run_qpost(root, "delete --dir restored --backup-key");
     assert_eq!(query_json(root, "client status --dir restored")["backups"]["has_restored_secret"], false);
 }

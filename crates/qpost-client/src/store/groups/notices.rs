@@ -115,6 +115,7 @@ impl Transaction<'_> {
 
     /// Erases the ratchet states that decrypt the snapshots which `owner` has sent.
     pub(super) fn erase_snapshot_keys(&mut self, owner: ClientId) -> Result<()> {
+        self.schedule_erasure_for_notices(owner)?;
         self.find_contact(owner)?.map_or(Ok(()), |_| self.rotate_text_key(owner))
     }
 

@@ -372,6 +372,7 @@ fn later_backup_reads_mail_for_the_restored_one_unless_a_deletion_has_erased_its
         let mut bob = restore_from_backup(&first_backup, 7);
         if has_deletion {
             bob.delete_conversation(&alice);
+            bob.erase_backup_secret();
         }
         for seed in [9, 11] {
             bob = restore_from_backup(&bob.write_backup(), seed);
@@ -389,15 +390,12 @@ fn later_backup_reads_mail_for_the_restored_one_unless_a_deletion_has_erased_its
 
 #[test]
 fn backup_after_a_deletion_reads_the_waiting_mail_and_keeps_the_erasure_due() {
-    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
-    bob.receive_cell(&carol, &carol.send_message(&bob, "old note", 0), None);
-    let backup = bob.write_backup();
-    advance_ratchets(&alice, &bob, 1);
-    let (cell, bob) = (alice.send_message(&bob, "waiting", 3), restore_from_backup(&backup, 7));
+    let (alice, bob, carol) = restores::restore_with_exposed_note();
+    let cell = alice.send_message(&bob, "waiting", 3);
     run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX));
     let bob = restore_from_backup(&bob.write_backup(), 9);
     bob.receive_cell(&alice, &cell, None);
-    assert_eq!(bob.list_texts(), ["waiting"]);
+    assert_eq!(bob.list_texts(), ["waiting"], "L546");
     assert!(run_call(bob.client.get_status()).backups.is_secret_erasure_due);
 }
 

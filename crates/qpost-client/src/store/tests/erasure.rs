@@ -219,7 +219,7 @@ fn expiry_after_a_restore_loses_no_waiting_mail_and_then_erases_the_backup_secre
 }
 
 /// Returns three clients and their group, whose owner is the first. Each has the owner's state, and so can deviate.
-fn create_group_members() -> ([Party; 3], Contact) {
+pub(super) fn create_group_members() -> ([Party; 3], Contact) {
     let parties = [0, 1, 2].map(Party::create);
     let (network, owner) = (parties[0].client.identity.network, parties[0].contact.id);
     let group = Group::create_group(owner, "desk".to_owned(), &mut Rng::seed_from_u64(0));
@@ -233,7 +233,7 @@ fn create_group_members() -> ([Party; 3], Contact) {
 }
 
 /// Delivers a text from `parties[writer_index]` to the others, with a new `setting` if there is one.
-fn send_group_text(
+pub(super) fn send_group_text(
     parties: &[Party; 3],
     (group, writer_index): (&Contact, usize),
     round: Round,

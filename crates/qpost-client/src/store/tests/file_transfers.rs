@@ -257,6 +257,7 @@ fn cancelled_file_stops_and_its_recipient_is_told() {
 fn deletion_erases_the_key_at_both_ends_and_a_saved_file_is_still_resent() {
     let ((alice, bob), content) = (create_answered_pair(), create_random_bytes(0, 10_000));
     let backup = bob.write_backup();
+    bob.queue_message(&alice, "announces the backup's key");
     exchange_cells(&alice, &bob, 90..100);
     alice.queue_file(&bob, "secret-name.jpg", &content);
     let cells = transfer_cells(&alice, &bob, 100..103);
@@ -285,7 +286,7 @@ fn deletion_erases_the_key_at_both_ends_and_a_saved_file_is_still_resent() {
     let restored = restore_from_backup(&backup, 7);
     cells.iter().for_each(|cell| restored.receive_cell(&alice, cell, None));
     check_erasure(&restored, &alice);
-    assert!(!restored.update(|records| records.has_backup_secret()));
+    assert!(!restored.has_secret_after_reading(None));
 }
 
 #[test]

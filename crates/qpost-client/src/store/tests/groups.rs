@@ -151,7 +151,7 @@ fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() 
 }
 
 /// Returns the snapshot that invites `member` to a new group of `owner`.
-fn create_invitation(owner: &Party, member: &Party, seed: u64) -> qpost_messaging::groups::Notice {
+pub(super) fn create_invitation(owner: &Party, member: &Party, seed: u64) -> qpost_messaging::groups::Notice {
     let rng = &mut Rng::seed_from_u64(seed);
     let mut group = Group::create_group(owner.contact.id, format!("desk {seed}"), rng);
     group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }], 0).unwrap();

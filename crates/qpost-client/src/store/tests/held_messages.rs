@@ -125,3 +125,21 @@ fn release_is_refused_while_the_recipient_is_blocked() {
     exchange_cells(&alice, &bob, 1..20);
     assert!(bob.list_texts().is_empty());
 }
+
+/// Only a complete message states the identifier that it had before its release.
+#[test]
+#[should_panic(expected = "S621")]
+fn deletion_erases_the_parts_of_an_incomplete_released_duplicate() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, &create_random_text(0, 10_000));
+    let backup = alice.write_backup();
+    transfer_cells(&alice, &bob, 1..10);
+    let alice = restore_after_minutes(&backup, 7, 1);
+    alice.queue_message(&bob, "later");
+    alice.release_messages();
+    transfer_cells(&alice, &bob, 10..12);
+    assert_eq!(bob.list_texts().len(), 2);
+    bob.delete_conversation(&alice);
+    let stored_chunks = bob.update(|records| records.list_erasable(chunks::CHUNKS, ALL_KEYS));
+    assert!(stored_chunks.is_empty(), "S621: a part of the deleted text remains");
+}

@@ -17,6 +17,7 @@ mod inbox_listing;
 mod integrity;
 mod locked_device;
 mod migration;
+mod missed_settings;
 mod model;
 mod outbox;
 mod ratchets;
@@ -98,11 +99,18 @@ impl Party {
         self.update(|records| records.record_approval(&peer.contact, &approval));
     }
 
-    /// The user also confirms the erasure of a backup secret.
     fn delete_conversation(&self, peer: &Party) {
-        self.update(|records| {
-            records.delete_conversation(peer.contact.id, u64::MAX).and_then(|_| records.erase_exposing_secret())
-        });
+        self.update(|records| records.delete_conversation(peer.contact.id, u64::MAX));
+    }
+
+    /// Applies a reading of the mailbox, and returns whether the client still has a backup secret.
+    fn has_secret_after_reading(&self, lowest_pending_row: Option<u64>) -> bool {
+        let watermark = Watermark { round: 5, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+        self.update(|records| records.expire_backup_secret(watermark).and_then(|()| records.has_backup_secret()))
+    }
+
+    fn erase_backup_secret(&self) {
+        run_call(self.client.erase_backup_secret());
     }
 
     fn reveal_messages(&self, peer: &Party) {

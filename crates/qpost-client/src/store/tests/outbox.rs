@@ -330,10 +330,24 @@ fn cancelled_resend_leaves_no_gap_although_an_earlier_message_has_no_receipt() {
     let (alice, bob) = (Party::create(0), Party::create(1));
     ["first", "second"].iter().for_each(|text| drop(alice.send_message(&bob, text, 0)));
     alice.apply_retention(0);
+    assert!(run_call(async { Ok(alice.client.cancel_message(1).await) }).is_err(), "a saved message is cancelled");
     alice.update(|records| records.set_blocked(&bob.contact, true));
     run_call(alice.client.cancel_message(1));
     alice.update(|records| records.set_blocked(&bob.contact, false));
     bob.receive_cell(&alice, &alice.send_message(&bob, "third", 1), None);
+    assert_eq!(list_inbox(&bob), [("first".to_owned(), 0), ("third".to_owned(), 0)]);
+}
+
+#[test]
+fn cancelled_resend_of_an_unsaved_message_leaves_no_gap_without_a_block() {
+    let (alice, bob) = (Party::create(0), Party::create(1));
+    alice.send_message(&bob, "first", 0);
+    alice.apply_retention(0);
+    alice.queue_message(&bob, "second");
+    alice.submit_cell(1, CellOutcome::Failed).unwrap();
+    assert_eq!(alice.list_states(), [MessageState::Resending; 2]);
+    run_call(alice.client.cancel_message(1));
+    bob.receive_cell(&alice, &alice.send_message(&bob, "third", 2), None);
     assert_eq!(list_inbox(&bob), [("first".to_owned(), 0), ("third".to_owned(), 0)]);
 }
 

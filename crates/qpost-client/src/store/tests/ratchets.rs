@@ -8,23 +8,27 @@ use crate::store::backup_ratchets::BACKUP_RATCHETS;
 use crate::store::ratchets::RATCHET_SNAPSHOTS;
 use crate::testing::create_proptest_config;
 
-/// Deletes no message, but erases the keys that every deletion erases.
+/// Deletes no message, but erases the keys that every deletion erases, and the backup secret.
 pub(super) fn erase_snapshots(party: &Party, peer: &Party) {
     run_call(party.client.delete_conversation(peer.contact.id, 0));
-    run_call(party.client.erase_backup_secret());
+    party.erase_backup_secret();
 }
 
 /// Returns whether the keys that `party` holds after a deletion decrypt `cell`.
 pub(super) fn can_decrypt(party: &Party, from: &Party, cell: &Cell) -> bool {
     let get_snapshots =
         || party.update(|records| records.get_erasable(RATCHET_SNAPSHOTS, (from.contact.id.0.into(), 0, 0)));
-    erase_snapshots(party, from);
+    // Only the deletion of the messages erases the secret, so a copy does that.
+    let copy = Party::open(party.disk.copy_contents(), 1);
+    copy.delete_conversation(from);
+    copy.has_secret_after_reading(None);
+    run_call(party.client.delete_conversation(from.contact.id, 0));
     assert!(get_snapshots().is_none());
     let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
     let pair_key = party.secret.derive_incoming_key(&from.contact);
     let ratchets = [party.update(|records| records.load_ratchet(from.contact.id)), Ratchet::default()];
     let backup_ratchets = party.update(|records| records.load_backup_ratchets(from.contact.id));
-    let secret = party.update(|records| records.load_backup_secret());
+    let secret = copy.update(|records| records.load_backup_secret());
     secret.is_some_and(|secret| secret.decrypt_message(&message, &pair_key).is_some())
         || ratchets
             .into_iter()

@@ -30,10 +30,8 @@ impl Party {
         });
     }
 
-    fn has_secret_after_reading(&self, lowest_pending_row: Option<u64>) -> bool {
-        let watermark = Watermark { round: 5, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
-        self.update(|records| records.expire_backup_secret(watermark));
-        self.has_backup_secret()
+    fn get_last_reference(&self) -> MessageReference {
+        MessageReference::Inbox(run_call(self.client.list_inbox(0)).pop().unwrap().index)
     }
 
     fn has_backup_secret(&self) -> bool {
@@ -53,6 +51,7 @@ pub(super) fn deletion_erases_the_backup_secret_also_from_the_mirror() {
     assert_eq!(bob.list_texts(), ["report"]);
     let old_record = bob.update(|records| records.get(BACKUP_SECRET, SINGLE_KEY)).unwrap();
     bob.delete_conversation(&alice);
+    assert!(!bob.has_secret_after_reading(None));
     for name in [KEY_FILE, &format!("{KEY_FILE}.mirror")] {
         let disk = bob.disk.copy_contents();
         disk.lose_unsynced_writes();
@@ -78,17 +77,26 @@ pub(super) fn resend_of_a_deleted_message_erases_the_backup_secret() {
     assert!(!bob.has_secret_after_reading(None) && bob.list_texts().is_empty());
 }
 
+/// Returns Alice, a restored Bob and Carol. Only Bob's backup secret decrypts the others' next cells, and has decrypted Carol's note.
+pub(super) fn restore_with_exposed_note() -> (Party, Party, Party) {
+    let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
+    let backup = bob.write_backup();
+    [&alice, &carol].into_iter().for_each(|sender| advance_ratchets(sender, &bob, 1));
+    let bob = restore_from_backup(&backup, 7);
+    bob.receive_cell(&carol, &carol.send_message(&bob, "note", 3), None);
+    bob.reveal_messages(&carol);
+    assert_eq!(bob.list_texts(), ["note"]);
+    (alice, bob, carol)
+}
+
 #[test]
 fn deletion_keeps_the_backup_secret_until_the_waiting_mail_is_read() {
     for deletes_conversation in [false, true] {
-        let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
-        bob.receive_cell(&carol, &carol.send_message(&bob, "old note", 0), None);
-        let backup = bob.write_backup();
-        advance_ratchets(&alice, &bob, 1);
-        let (cell, bob) = (alice.send_message(&bob, "waiting", 3), restore_from_backup(&backup, 7));
+        let (alice, bob, carol) = restore_with_exposed_note();
+        let cell = alice.send_message(&bob, "waiting", 3);
         let deletion = match deletes_conversation {
             true => run_call(bob.client.delete_conversation(carol.contact.id, u64::MAX)),
-            false => run_call(bob.client.delete_message(MessageReference::Inbox(0))),
+            false => run_call(bob.client.delete_message(bob.get_last_reference())),
         };
         assert!(deletion.keeps_backup_secret && bob.has_secret_after_reading(Some(3)), "L452");
         bob.receive_cell(&alice, &cell, None);
@@ -97,7 +105,6 @@ fn deletion_keeps_the_backup_secret_until_the_waiting_mail_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "L549")]
 fn text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail() {
     let ((alice, bob), carol) = (create_answered_pair(), Party::create(2));
     let backup = bob.write_backup();
@@ -108,6 +115,66 @@ fn text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail() {
     bob.has_secret_after_reading(None);
     bob.receive_cell(&alice, &alice.send_message(&bob, "later", 6), None);
     assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
+}
+
+/// One key decrypts both texts, and the deletion must erase it.
+#[test]
+#[should_panic(expected = "L549")]
+fn text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key() {
+    let (alice, bob, carol) = restore_with_exposed_note();
+    bob.delete_conversation(&carol);
+    bob.has_secret_after_reading(None);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "later", 6), None);
+    assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
+}
+
+#[test]
+fn only_the_deletion_of_a_message_that_the_backup_secret_decrypts_erases_it() {
+    for deleted_text in ["in the backup", "for the secret", "for the new keys"] {
+        let (alice, bob) = create_answered_pair();
+        bob.receive_cell(&alice, &alice.send_message(&bob, "in the backup", 1), None);
+        let backup = bob.write_backup();
+        alice.receive_cell(&bob, &bob.send_message(&alice, "new keys", 2), None);
+        let bob = restore_from_backup(&backup, 7);
+        bob.receive_cell(&alice, &alice.send_message(&bob, "for the secret", 3), None);
+        exchange_cells(&alice, &bob, 4..40);
+        bob.receive_cell(&alice, &alice.send_message(&bob, "for the new keys", 40), None);
+        let message = run_call(bob.client.list_inbox(0)).into_iter().find(|message| message.text == deleted_text);
+        let deletion = run_call(bob.client.delete_message(MessageReference::Inbox(message.unwrap().index)));
+        let results = [deletion.keeps_backup_secret, !bob.has_secret_after_reading(None)];
+        assert_eq!(results, [deleted_text == "for the secret"; 2], "L549: deleted_text is {deleted_text:?}");
+    }
+}
+
+#[test]
+fn leaving_a_group_erases_the_backup_secret_that_has_decrypted_its_keys() {
+    for is_joined in [false, true] {
+        let (alice, bob, _) = restore_with_exposed_note();
+        let payload = qpost_messaging::messages::Payload::from_notice(3, groups::create_invitation(&alice, &bob, 0));
+        let frame = alice.update(|records| records.encrypt_payload(&alice.secret, &bob.contact, payload));
+        bob.accept_contact(&alice);
+        bob.receive_cell(&alice, &(3, encode(&frame)), None);
+        let id = run_call(bob.client.list_groups())[0].id;
+        if is_joined {
+            run_call(bob.client.accept_group(id));
+        }
+        assert!(bob.has_secret_after_reading(None));
+        run_call(bob.client.leave_group(id));
+        assert_eq!(bob.has_secret_after_reading(None), !is_joined, "S620");
+    }
+}
+
+#[test]
+fn deletion_erases_the_backup_secret_that_has_decrypted_only_a_resend_of_the_message() {
+    let (alice, bob) = create_answered_pair();
+    bob.receive_cell(&alice, &alice.send_message(&bob, "resent", 1), None);
+    let backup = bob.write_backup();
+    alice.receive_cell(&bob, &restore_from_backup(&backup, 7).submit_cell(2, DELIVERED).unwrap(), None);
+    let bob = restore_after_minutes(&backup, 9, 1);
+    bob.receive_cell(&alice, &alice.submit_cell(3, DELIVERED).unwrap(), None);
+    assert!(bob.has_secret_after_reading(None));
+    run_call(bob.client.delete_message(bob.get_last_reference()));
+    assert!(!bob.has_secret_after_reading(None));
 }
 
 #[test]
@@ -131,6 +198,7 @@ pub(super) fn superseded_backup_reports_a_message_that_the_current_one_recovers(
     let (bob, cell) = (restore_from_backup(&superseded, 7), alice.send_message(&bob, "report", 3));
     bob.receive_cell(&alice, &cell, None);
     bob.delete_conversation(&alice);
+    bob.erase_backup_secret();
     assert_eq!(bob.recover_mail(&superseded), Recovery { remaining_cell_count: 1, ..Recovery::default() });
     assert_eq!(bob.list_undecryptable_mail(), [(alice.contact.id, 1)]);
     run_call(bob.client.dismiss_undecryptable_mail(alice.contact.id));
@@ -155,6 +223,7 @@ fn kept_cell_expires_after_two_periods_if_the_user_has_dismissed_its_notice() {
         advance_ratchets(&alice, &bob, 1);
         let bob = restore_from_backup(&backup, 7);
         bob.delete_conversation(&alice);
+        bob.erase_backup_secret();
         bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
         if is_dismissed {
             run_call(bob.client.dismiss_undecryptable_mail(alice.contact.id));
@@ -172,6 +241,7 @@ fn recovery_shows_no_repeated_or_deleted_message_and_none_of_a_blocked_sender() 
         advance_ratchets(&alice, &bob, 1);
         let bob = restore_from_backup(&backup, 7);
         bob.delete_conversation(&alice);
+        bob.erase_backup_secret();
         bob.receive_cell(&alice, &alice.send_message(&bob, "report", 3), None);
         bob.update(|records| records.set_blocked(&alice.contact, !is_resent));
         exchange_cells(&alice, &bob, 4..10);
@@ -327,7 +397,7 @@ fn copied_directory_starts_a_session_and_a_reopened_or_renamed_one_does_not() {
 }
 
 #[test]
-fn backup_after_a_deletion_lacks_the_secret_that_waits_for_its_erasure() {
+fn backup_lacks_the_secret_of_a_deleted_message_once_the_waiting_mail_is_read() {
     let (alice, bob) = create_answered_pair();
     let backup = bob.write_backup();
     advance_ratchets(&alice, &bob, 1);
@@ -335,5 +405,6 @@ fn backup_after_a_deletion_lacks_the_secret_that_waits_for_its_erasure() {
     bob.receive_cell(&alice, &cell, None);
     assert!(bob.is_wrapped_for(&bob.write_backup(), &alice, &cell));
     assert!(run_call(bob.client.delete_conversation(alice.contact.id, u64::MAX)).keeps_backup_secret);
+    bob.has_secret_after_reading(None);
     assert!(!bob.is_wrapped_for(&bob.write_backup(), &alice, &cell));
 }

@@ -104,6 +104,7 @@ pub(super) fn trial_run_keeps_the_access_of_the_original_and_returns_none_to_a_c
     exchange_cells(&alice, &bob, 3..10);
     let trial = restore_from_backup(&backup, 7);
     exchange_cells(&alice, &trial, 10..30);
+    trial.erase_backup_secret();
     let cell = alice.send_message(&bob, "report", 30);
     assert_eq!([&bob, &trial, &copy].map(|party| can_decrypt(party, &alice, &cell)), [true, true, false]);
     bob.receive_cell(&alice, &cell, None);

@@ -13,7 +13,7 @@ const DAY_MINUTES: i64 = 1440;
 
 impl Party {
     /// Runs `function` while the device's clock and the corrected one are ahead by `minute_counts`.
-    fn update_at(&self, minute_counts: [i64; 2], function: impl FnOnce(&mut Transaction) -> Result<()>) {
+    pub(super) fn update_at(&self, minute_counts: [i64; 2], function: impl FnOnce(&mut Transaction) -> Result<()>) {
         self.update(|records| {
             records.local_unix_millis = records.local_unix_millis.saturating_add_signed(60_000 * minute_counts[0]);
             records.unix_millis = records.unix_millis.saturating_add_signed(60_000 * minute_counts[1]);
@@ -35,7 +35,7 @@ impl Party {
         self.list_texts().len()
     }
 
-    fn list_lifetimes(&self, peer: &Party) -> Vec<Option<u32>> {
+    pub(super) fn list_lifetimes(&self, peer: &Party) -> Vec<Option<u32>> {
         let messages = run_call(self.client.list_messages(peer.contact.id, u64::MAX, 50));
         messages.iter().map(|message| message.timer?.lifetime_seconds).collect()
     }
@@ -275,7 +275,7 @@ fn change_under_a_slow_clock_gives_no_earlier_text_a_timer() {
 }
 
 /// Returns two clients without a lifetime, for which round 100 + n starts n minutes from now.
-fn create_online_pair() -> (Party, Party) {
+pub(super) fn create_online_pair() -> (Party, Party) {
     let (alice, bob) = create_answered_pair();
     exchange_cells(&alice, &bob, 1..2);
     let start_unix_millis = Clock::from_system().get_unix_millis() - 100 * 60_000;

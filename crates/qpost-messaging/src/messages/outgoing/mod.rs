@@ -43,6 +43,8 @@ pub struct Progress {
     pub was_saved: bool,
     /// Whether its header may have left, so that the recipient can show it.
     pub may_arrive: bool,
+    /// The time of its writing that its header states.
+    pub sent_unix_millis: u64,
     /// The round in which its header first left this device.
     pub first_round: Option<Round>,
     /// Whether its resends back off until the peer answers.
@@ -146,6 +148,11 @@ impl Outgoing {
             is_saved: message.reported_stage >= Stage::Saved,
             was_saved: message.was_saved,
             may_arrive: !matches!(message.header, HeaderState::Unsent { .. }),
+            sent_unix_millis: match message.header {
+                HeaderState::Unsent { sent_unix_millis }
+                | HeaderState::Restored { sent_unix_millis }
+                | HeaderState::Sent(Header { sent_unix_millis, .. }) => sent_unix_millis,
+            },
             first_round: if let HeaderState::Sent(header) = &message.header { Some(header.first_round) } else { None },
             is_suspended: message.is_suspended(),
             cancel_scope,

@@ -40,7 +40,7 @@ struct DeleteTarget {
     /// All messages of this group, and the draft. You stay a member
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
-    /// The key of the restored backup, if it decrypts deleted messages. Waiting mail that needs it becomes unreadable
+    /// The key of the restored backup, which can decrypt deleted messages. Waiting mail that needs it becomes unreadable
     #[arg(long)]
     backup_key: bool,
 }

@@ -119,6 +119,8 @@ impl Simulation<'_> {
         let Some(secret) = records.load_backup_secret()? else { return Ok(()) };
         self.check_invariant(Invariant::SecretExpires, age <= 2 * self.scenario.get_retention_rounds());
         let log = &self.logs[side];
+        let is_overdue = records.is_secret_erasure_due()? && log.pending_rows.is_empty();
+        self.check_invariant(Invariant::DeletedTextIsErased, !is_overdue);
         let fetches = log.shown[..log.deleted_count].iter().flat_map(|shown| &log.fetched[&shown.index].rows);
         // While rows are pending, a fetched cell can still wait for its decryption.
         for (&row, _) in fetches.filter(|&(_, &round)| round == self.round && log.pending_rows.is_empty()) {

@@ -17,7 +17,7 @@ use crate::store::tests::*;
 pub struct SentFile {
     content: Vec<u8>,
     was_complete: bool,
-    /// Whether its recipient has deleted its caption.
+    /// Whether its recipient has deleted its caption while it was incomplete.
     was_deleted: bool,
     chunk_count: usize,
     /// Whether its sender has cancelled it alone, or has deleted it.
@@ -93,7 +93,8 @@ impl Simulation<'_> {
     }
 
     pub fn record_deleted_files(&mut self, side: usize) {
-        for shown in &self.logs[side].shown {
+        for shown in self.logs[side].shown.iter().filter(|shown| !self.logs[side].complete_files.contains(&shown.index))
+        {
             self.texts[shown.index].file.iter_mut().for_each(|file| file.was_deleted = true);
         }
         Vec::from_iter(self.logs[side].sent.keys().copied())
@@ -132,7 +133,7 @@ impl Simulation<'_> {
         for (&(sender, id), &index) in &self.text_indices {
             let text = &self.texts[index];
             let Some(file) = text.file.as_ref().filter(|_| sender != side) else { continue };
-            let has_reason = (text.is_cancelled && !text.was_held)
+            let has_reason = text.is_cancelled
                 || file.is_withdrawn
                 || self.is_restored[side]
                 || file.restore_row_count.is_some_and(|row_count| row_count <= first_pending_row);

@@ -45,7 +45,7 @@ impl Simulation<'_> {
     pub fn record_holds(&mut self, side: usize) {
         for (&index, sent) in self.logs[side].sent.iter_mut().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted) {
             sent.is_held = true;
-            (self.texts[index].is_cancelled, self.texts[index].was_held) = (true, true);
+            self.texts[index].is_held = true;
         }
     }
 
@@ -55,11 +55,13 @@ impl Simulation<'_> {
             records.release_message(sent.outbox_id)?;
             if !held.is_caption_saved {
                 let id = self.list_progress(records, side)?.pop().unwrap().id;
-                self.text_indices.insert((side, id), index);
+                self.record_message_id(side, index, id);
                 self.logs[side].sent.entry(index).and_modify(|sent| sent.cell_indices.clear());
             }
         }
-        self.logs[side].sent.values_mut().for_each(|sent| sent.is_held = false);
+        for (&index, sent) in &mut self.logs[side].sent {
+            (sent.is_held, self.texts[index].is_held) = (false, false);
+        }
         Ok(())
     }
 
@@ -69,8 +71,7 @@ impl Simulation<'_> {
         let Some((&index, id)) = unsaved.map(|(index, sent)| (index, sent.outbox_id)).take(age + 1).last() else {
             return Ok(());
         };
-        let is_named =
-            sent.iter().any(|(&other, sent)| (other > index || self.texts[other].was_held) && sent.was_saved);
+        let is_named = sent.values().any(|other| other.rank > sent[&index].rank && other.was_saved);
         let delete =
             |records: &mut Transaction| records.delete_message(MessageReference::Outbox(id), &mut BTreeSet::new());
         let outcome = records.report_deletion(&[id], delete)?.messages[0].outcome;

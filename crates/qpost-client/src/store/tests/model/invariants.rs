@@ -82,17 +82,20 @@ pub enum Invariant {
 }
 
 /// What has happened to one text in any copy of its clients. Its index is its position in the order of writing.
+///
+/// The send order is that of the *ranks*. A text gets one with each identifier: when it is written, and at a release after a later text.
 #[derive(Default)]
 pub struct Text {
     pub sender: usize,
     pub content: String,
-    pub written_round: Round,
     pub part_count: usize,
     /// The submission round of each cell with its last part.
     pub header_rounds: Vec<Round>,
-    /// Whether it has left its position in the order, by a cancellation or a hold.
     pub is_cancelled: bool,
-    pub was_held: bool,
+    /// Whether the latest restore or move of its sender holds it.
+    pub is_held: bool,
+    /// Its latest position in the send order.
+    pub rank: usize,
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
@@ -103,6 +106,7 @@ pub struct Text {
 #[derive(Clone, Default)]
 pub struct SentText {
     pub outbox_id: u64,
+    pub rank: usize,
     pub was_saved: bool,
     pub is_confirmed: bool,
     pub is_deleted: bool,
@@ -120,6 +124,8 @@ pub struct SentText {
 #[derive(Clone)]
 pub struct ShownText {
     pub index: usize,
+    /// The lowest and the highest rank of its fetched parts. Those of either can have been shown.
+    ranks: [usize; 2],
     missing_count: u64,
     /// Whether a timeout or the user has ended a wait.
     is_forced: bool,
@@ -133,6 +139,7 @@ pub struct FetchedText {
     pub rows: BTreeMap<usize, Round>,
     /// By part: the round of its latest fetch.
     pub part_rounds: BTreeMap<u16, Round>,
+    pub ranks: BTreeSet<usize>,
     pub is_complete: bool,
     /// The first round in which it was complete and no row was pending. The ratchet can delay a decryption until then.
     pub completion_round: Option<Round>,
@@ -160,6 +167,12 @@ pub struct DeviceLog {
     pub complete_files: BTreeSet<usize>,
 }
 
+impl FetchedText {
+    fn get_rank_bounds(&self) -> [usize; 2] {
+        [self.ranks.first(), self.ranks.last()].map(|rank| *rank.unwrap())
+    }
+}
+
 impl DeviceLog {
     pub fn is_shown(&self, index: usize) -> bool {
         self.shown.iter().any(|shown| shown.index == index)
@@ -181,9 +194,18 @@ impl Simulation<'_> {
         }
     }
 
-    /// Iterates over the indices of the texts of `sender` in `indices` that no copy has cancelled.
-    fn iter_uncancelled(&self, sender: usize, indices: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
-        indices.filter(move |&index| self.texts[index].sender == sender && !self.texts[index].is_cancelled)
+    /// Iterates over the indices of the texts of `sender` with one of `ranks` that no copy has cancelled, and that are not held.
+    fn iter_uncancelled(&self, sender: usize, ranks: std::ops::Range<usize>) -> impl Iterator<Item = usize> {
+        (0..self.texts.len()).filter(move |&index| {
+            let text = &self.texts[index];
+            text.sender == sender && ranks.contains(&text.rank) && self.is_in_order(index, [text.rank; 2])
+        })
+    }
+
+    /// Returns whether text `index` still has the position of `ranks`. A hold vacates a position like a cancellation.
+    fn is_in_order(&self, index: usize, ranks: [usize; 2]) -> bool {
+        let text = &self.texts[index];
+        !text.is_cancelled && !text.is_held && ranks == [text.rank; 2]
     }
 
     /// Iterates over the uncancelled texts that `side` has completely and has not shown, each with the round of its completion.
@@ -192,7 +214,9 @@ impl Simulation<'_> {
         let log = &self.logs[side];
         let is_exact = !self.is_restored[1 - side] && !log.has_undecryptable_cell;
         let complete = log.fetched.iter().filter_map(|(&index, fetched)| Some((index, fetched.completion_round?)));
-        complete.filter(move |&(index, _)| is_exact && !log.is_shown(index) && !self.texts[index].is_cancelled)
+        complete.filter(move |&(index, _)| {
+            is_exact && !log.is_shown(index) && self.is_in_order(index, log.fetched[&index].get_rank_bounds())
+        })
     }
 
     /// Records and checks the `events` of one operation of `side`.
@@ -202,10 +226,11 @@ impl Simulation<'_> {
             match event {
                 Event::Saved { id, .. } => {
                     let index = self.logs[side].find_sent_text(id);
-                    let mut earlier = self.logs[side].sent.range(..index);
+                    let rank = self.logs[side].sent[&index].rank;
+                    let mut earlier = self.logs[side].sent.values().filter(|sent| sent.rank < rank);
                     self.check_invariant(
                         Invariant::SavedInOrder,
-                        earlier.all(|(&index, sent)| sent.was_saved || sent.is_deleted || self.texts[index].was_held),
+                        earlier.all(|sent| sent.was_saved || sent.is_deleted || sent.is_held),
                     );
                     self.logs[side].sent.get_mut(&index).unwrap().was_saved = true;
                 }
@@ -230,12 +255,11 @@ impl Simulation<'_> {
         for (index, missing_count) in shown_texts {
             let first_row = *self.logs[side].fetched[&index].rows.keys().next().unwrap();
             self.print_trace(side, format_args!("shows text {index} with missing_count {missing_count}"));
-            let shown = ShownText { index, missing_count, is_forced, first_row };
+            let ranks = self.logs[side].fetched[&index].get_rank_bounds();
+            let shown = ShownText { index, ranks, missing_count, is_forced, first_row };
             self.check_invariant(Invariant::AtMostOnce, !self.logs[side].is_shown(index));
             self.check_invariant(Invariant::TrueCancellation, !self.texts[index].cannot_arrive);
-            match self.logs[side].shown.iter().find(|other| other.index > index) {
-                // A released text is a new message.
-                _ if self.texts[index].was_held => {}
+            match self.logs[side].shown.iter().find(|other| other.ranks[0] > ranks[1]) {
                 Some(successor) => self.check_late_text(side, &shown, successor),
                 None => self.check_newest_text(side, &shown),
             }
@@ -246,7 +270,7 @@ impl Simulation<'_> {
 
     /// `successor` is the first later text that was shown.
     fn check_late_text(&self, side: usize, shown: &ShownText, successor: &ShownText) {
-        let (log, written_round) = (&self.logs[side], self.texts[successor.index].written_round);
+        let (log, written_round) = (&self.logs[side], self.rank_rounds[successor.ranks[0]]);
         let is_earlier =
             |&row: &usize| row < successor.first_row && self.network.get_cell(row).submission.round < written_round;
         let was_readable =
@@ -258,22 +282,23 @@ impl Simulation<'_> {
         if self.scenario.profile != Profile::SlowClock {
             self.check_invariant(Invariant::ExactMissingCount, shown.missing_count == 0);
         }
-        let follows_gap = log.shown.iter().any(|other| other.index > shown.index && other.missing_count > 0);
+        let follows_gap = log.shown.iter().any(|other| other.ranks[1] > shown.ranks[1] && other.missing_count > 0);
         self.check_invariant(Invariant::LateOnlyAfterGap, follows_gap || self.is_restored[1 - side]);
     }
 
     fn check_newest_text(&self, side: usize, shown: &ShownText) {
         let (log, sender) = (&self.logs[side], 1 - side);
-        if self.is_restored[sender] || self.texts[shown.index].is_cancelled {
+        if self.is_restored[sender] || !self.is_in_order(shown.index, shown.ranks) {
             return;
         }
-        let skips_complete_text = self.iter_withheld(side).any(|(index, _)| index < shown.index);
+        let skips_complete_text = self.iter_withheld(side).any(|(index, _)| self.texts[index].rank < shown.ranks[0]);
         self.check_invariant(Invariant::SendOrder, !skips_complete_text);
-        let start_index = log.shown.iter().map(|other| other.index + 1).max().unwrap_or(0);
-        let skipped = Vec::from_iter(self.iter_uncancelled(sender, start_index..shown.index));
+        let start_rank = log.shown.iter().map(|other| other.ranks[1] + 1).max().unwrap_or(0);
+        let skipped = self.iter_uncancelled(sender, start_rank..shown.ranks[0]).filter(|&index| !log.is_shown(index));
+        let skipped = Vec::from_iter(skipped);
         let is_awaited = |index: &usize| self.unconfirmed[sender].contains(index) && !self.texts[*index].was_suspended;
         self.check_invariant(Invariant::WaitsForResend, shown.is_forced || !skipped.iter().any(is_awaited));
-        let has_cancelled_text = log.shown.iter().any(|other| self.texts[other.index].is_cancelled);
+        let has_cancelled_text = log.shown.iter().any(|other| !self.is_in_order(other.index, other.ranks));
         self.check_invariant(
             Invariant::ExactMissingCount,
             has_cancelled_text || shown.missing_count == skipped.len() as u64,
@@ -284,16 +309,13 @@ impl Simulation<'_> {
     pub fn check_withheld_texts(&self, side: usize) {
         let log = &self.logs[side];
         for (index, completion_round) in self.iter_withheld(side) {
-            let has_gap =
-                self.iter_uncancelled(1 - side, 0..index).last().is_some_and(|previous| !log.is_shown(previous));
-            // A released text has its position in the order again.
-            let is_missing_release =
-                |(earlier, text): (usize, &Text)| text.sender != side && text.was_held && !log.is_shown(earlier);
-            let has_gap = has_gap || self.texts[..index].iter().enumerate().any(is_missing_release);
+            let rank = self.texts[index].rank;
+            let previous = self.iter_uncancelled(1 - side, 0..rank).max_by_key(|&previous| self.texts[previous].rank);
+            let has_gap = previous.is_some_and(|previous| !log.is_shown(previous));
             let cells = log.read_rows.iter().map(|&row| self.network.get_cell(row));
             let is_gap_active = cells
                 .filter(|cell| cell.submission.round >= self.texts[index].header_rounds[0])
-                .any(|cell| cell.first_active_text.is_some_and(|first| first < index));
+                .any(|cell| cell.first_active_rank.is_some_and(|first| first < rank));
             let is_overdue = self.round > completion_round + self.scenario.get_retention_rounds() + EXTRA_WAIT_ROUNDS;
             self.check_invariant(Invariant::NotWithheld, has_gap && is_gap_active && !is_overdue);
         }
@@ -330,7 +352,9 @@ impl Simulation<'_> {
             .filter(|index| self.logs[side].sent[index].is_confirmed);
         for successor in confirmed.filter(has_reported_gap).filter(|_| self.is_restored == [false; 2]) {
             let mut delivered = new.iter().filter(|message| message.is_delivered).map(get_index);
-            let is_skipped = |index| index < successor && get_last_cell(index) <= get_last_cell(successor);
+            let is_skipped = |index: usize| {
+                self.texts[index].rank < self.texts[successor].rank && get_last_cell(index) <= get_last_cell(successor)
+            };
             self.check_invariant(Invariant::PromptResend, !delivered.any(is_skipped));
         }
     }

@@ -60,6 +60,7 @@ const MUTATIONS: &[Mutation] = &[
     (Rule::AnnounceInMessage, Invariant::BackupReadsMail, 6),
     (Rule::AnnounceInRequest, Invariant::BackupReadsMail, 62),
     (Rule::EraseSecretAtDeletion, Invariant::DeletedTextIsErased, 11),
+    (Rule::KeepUndecryptableCell, Invariant::BackupReadsMail, 121),
     (Rule::AnnounceNewGeneration, Invariant::CopyLosesAccess, 7),
     (Rule::RestrictLateList, Invariant::WithdrawnKeyIsUnused, 245),
     (Rule::AvoidKeyOfOriginal, Invariant::CopyRepeatsNoKey, 134),

@@ -19,8 +19,8 @@ pub struct SentCell {
     pub frame: Vec<u8>,
     /// The index of the text, and the index within it, of each part.
     pub parts: Vec<(usize, u16)>,
-    /// The first text that the sender was still sending.
-    pub first_active_text: Option<usize>,
+    /// That of the first text that the sender was still sending.
+    pub first_active_rank: Option<usize>,
 }
 
 impl SentCell {

@@ -42,6 +42,10 @@ pub struct Simulation<'a> {
     pub texts: Vec<Text>,
     /// By sender and identifier.
     pub text_indices: BTreeMap<(usize, MessageId), usize>,
+    /// By sender and identifier.
+    pub ranks: BTreeMap<(usize, MessageId), usize>,
+    /// By rank: the round in which it was queued.
+    pub rank_rounds: Vec<Round>,
     pub logs: [DeviceLog; 2],
     /// The texts that the client may still send.
     pub unconfirmed: [BTreeSet<usize>; 2],
@@ -68,6 +72,8 @@ impl<'a> Simulation<'a> {
             network: Network::default(),
             texts: Vec::new(),
             text_indices: BTreeMap::new(),
+            ranks: BTreeMap::new(),
+            rank_rounds: Vec::new(),
             logs: Default::default(),
             unconfirmed: Default::default(),
             is_restored: [false; 2],
@@ -291,10 +297,21 @@ impl<'a> Simulation<'a> {
             file,
         )?;
         let Progress { id, part_count, .. } = self.list_progress(records, side)?.pop().unwrap();
-        self.text_indices.insert((side, id), index);
-        self.texts.push(Text { sender: side, content, written_round: self.round, part_count, ..Text::default() });
+        self.texts.push(Text { sender: side, content, part_count, ..Text::default() });
         self.logs[side].sent.insert(index, SentText { outbox_id, ..SentText::default() });
+        self.record_message_id(side, index, id);
         Ok(())
+    }
+
+    /// Records that `side` has queued text `index` as message `id`.
+    pub fn record_message_id(&mut self, side: usize, index: usize, id: MessageId) {
+        self.text_indices.insert((side, id), index);
+        let rank = *self.ranks.entry((side, id)).or_insert_with(|| {
+            self.rank_rounds.push(self.round);
+            self.rank_rounds.len() - 1
+        });
+        self.texts[index].rank = rank;
+        self.logs[side].sent.entry(index).and_modify(|sent| sent.rank = rank);
     }
 
     fn cancel_text(
@@ -328,11 +345,10 @@ impl<'a> Simulation<'a> {
     fn delete_conversation(&mut self, records: &mut Transaction, side: usize) -> Result<()> {
         let had_secret = records.has_backup_secret()?;
         records.delete_conversation(self.get_peer_id(side), u64::MAX)?;
-        // The user confirms the erasure of the backup secret, sometimes although mail waits.
-        if self.logs[side].pending_rows.is_empty() || self.round.is_multiple_of(8) {
-            records.erase_exposing_secret()?;
-        } else {
-            self.check_invariant(Invariant::BackupReadsMail, records.has_backup_secret()? == had_secret);
+        self.check_invariant(Invariant::BackupReadsMail, records.has_backup_secret()? == had_secret);
+        // The user sometimes confirms the erasure of the backup secret. Otherwise only a reading erases it.
+        if self.round.is_multiple_of(8) {
+            records.erase_backup_secret()?;
         }
         self.record_deleted_files(side);
         self.logs[side].deleted_count = self.logs[side].shown.len();
@@ -436,8 +452,9 @@ impl<'a> Simulation<'a> {
             log.read_rows.insert(row);
             rows.push(row);
             let cell = self.network.get_cell(row);
-            for &(index, part) in &cell.parts {
+            for (&(index, part), &(id, _)) in cell.parts.iter().zip(&cell.payload.part_keys) {
                 let fetched = log.fetched.entry(index).or_default();
+                fetched.ranks.insert(self.ranks[&(1 - side, MessageId(id))]);
                 fetched.rows.insert(row, round);
                 fetched.part_rounds.insert(part, round);
                 let recent_count =
@@ -516,8 +533,8 @@ impl<'a> Simulation<'a> {
             self.check_invariant(Invariant::WithdrawnTextIsNotSent, !is_held);
         }
         let first_active = messages.iter().find(|message| !(message.is_suspended && message.is_delivered));
-        let first_active_text = first_active.map(|message| self.text_indices[&(side, message.id)]);
-        let cell = SentCell { sender: side, submission, payload, frame: encode(&frame), parts, first_active_text };
+        let first_active_rank = first_active.map(|message| self.ranks[&(side, message.id)]);
+        let cell = SentCell { sender: side, submission, payload, frame: encode(&frame), parts, first_active_rank };
         let outcome = self.network.submit_cell(cell, self.faults[side]);
         self.logs[side].unresolved_cells.insert(cell_index);
         outcome.map_or(Ok(()), |outcome| self.report_outcome(records, side, cell_index, outcome))
@@ -533,9 +550,11 @@ impl<'a> Simulation<'a> {
             indices.all(|index| !exported.contains(&self.texts[index].content)),
         );
         for chunk in records.list_erasable(chunks::CHUNKS, ALL_KEYS)? {
-            // Only a complete message states its original identifier.
-            let index = self.text_indices[&(1 - side, chunk.chunks.id)];
-            let is_renamed = self.text_indices.values().filter(|&&other| other == index).count() > 1;
+            // S621: only a complete message states its original identifier.
+            let (index, rank) =
+                (self.text_indices[&(1 - side, chunk.chunks.id)], self.ranks[&(1 - side, chunk.chunks.id)]);
+            let is_earlier = |(key, &other): (_, &usize)| other == index && self.ranks[key] < rank;
+            let is_renamed = self.text_indices.iter().any(is_earlier) && log.fetched[&index].ranks.len() > 1;
             self.check_invariant(Invariant::DeletedTextIsErased, !log.is_shown(index) || is_renamed);
         }
         let ratchets = [
@@ -548,9 +567,9 @@ impl<'a> Simulation<'a> {
         for &row in log.shown.iter().rev().take(3).flat_map(|shown| log.fetched[&shown.index].rows.keys()) {
             let Frame::Message(message) = self.network.get_cell(row).decode_frame() else { continue };
             let can_decrypt = |ratchet: &Ratchet| ratchet.clone().decrypt_message(&message, &pair_key).is_some();
-            let has_secret = records
-                .load_backup_secret()?
-                .is_some_and(|secret| secret.decrypt_message(&message, &pair_key).is_some());
+            // `check_backup_secret` requires a due erasure to happen at the next reading without a pending row.
+            let secret = if records.is_secret_erasure_due()? { None } else { records.load_backup_secret()? };
+            let has_secret = secret.is_some_and(|secret| secret.decrypt_message(&message, &pair_key).is_some());
             let is_erased = !(has_secret || ratchets.iter().any(can_decrypt)) || can_decrypt(&Ratchet::default());
             // While rows are pending, a fetched cell can still wait for its decryption.
             self.check_invariant(Invariant::DeletedTextIsErased, is_erased || !log.pending_rows.is_empty());

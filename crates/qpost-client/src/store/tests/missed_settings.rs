@@ -1,0 +1,102 @@
+//! The lifetimes of texts whose writers had missed a change, in groups, after a release, and after a change that was made offline.
+
+use qpost_messaging::UnreadCells;
+use qpost_messaging::messages::TimerSetting;
+use qpost_runtime::BootTime;
+
+use super::erasure::{create_group_members, send_group_text};
+use super::file_transfers::transfer_cells;
+use super::timers::create_online_pair;
+use super::*;
+
+/// Only this sender has an unread cell.
+struct UnreadSender(Option<ClientId>);
+
+impl UnreadCells for UnreadSender {
+    fn get_watermark(&self, sender: ClientId) -> Watermark {
+        let lowest_pending_row = (Some(sender) == self.0).then_some(0);
+        Watermark { round: 0, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None }
+    }
+}
+
+impl Party {
+    /// Changes the setting `age_minutes` ago, while the clock is wrong by `error_minutes`, and returns it once the client is online.
+    fn change_setting_offline(
+        &self,
+        peer: ClientId,
+        seconds: Option<u32>,
+        [age_minutes, error_minutes]: [i64; 2],
+    ) -> TimerSetting {
+        let get_boot_time = |minute: i64| Some(BootTime { boot_id: 1, uptime_millis: 60_000 * (100 + minute) as u64 });
+        self.update(|records| {
+            let online_unix_millis = records.unix_millis;
+            records.unix_millis = online_unix_millis.saturating_add_signed(60_000 * (error_minutes - age_minutes));
+            (records.local_unix_millis, records.boot_time) = (records.unix_millis, get_boot_time(-age_minutes));
+            records.change_timer_setting(peer, seconds)?;
+            (records.unix_millis, records.boot_time) = (online_unix_millis, get_boot_time(0));
+            records.date_settings(100)?;
+            records.get_timer_setting(peer)
+        })
+    }
+
+    /// Applies the `setting` of a snapshot, and returns the lifetime of the first text of `group`.
+    fn receive_group_setting(&self, group: &Contact, setting: TimerSetting, unread: UnreadSender) -> Option<u32> {
+        self.update(|records| {
+            records.recover_timer_setting(group.id, setting)?;
+            records.apply_pending_timers(&unread)
+        });
+        run_call(self.client.list_messages(group.id, u64::MAX, 50))[0].timer?.lifetime_seconds
+    }
+}
+
+#[test]
+fn offline_change_reaches_a_later_text_only_if_the_servers_confirm_its_time() {
+    for (error_minutes, expected) in [(0, Some(60)), (-50, None)] {
+        let (alice, bob) = create_online_pair();
+        let content = CompressedContent::from_text("text");
+        bob.update_at([-5; 2], |records| {
+            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
+        });
+        let cell = bob.submit_cell(95, DELIVERED).unwrap();
+        alice.change_setting_offline(bob.contact.id, Some(60), [10, error_minutes]);
+        bob.receive_cell(&alice, &alice.send_message(&bob, "notice", 100), None);
+        alice.receive_cell(&bob, &cell, None);
+        assert_eq!([alice.list_lifetimes(&bob)[2], bob.list_lifetimes(&alice)[1]], [expected; 2], "S622");
+    }
+}
+
+#[test]
+fn group_text_that_was_read_before_an_earlier_change_gets_its_lifetime() {
+    let (parties, group) = create_group_members();
+    send_group_text(&parties, (&group, 1), 10, None);
+    let setting = parties[0].change_setting_offline(group.id, Some(60), [2, 0]);
+    let lifetimes = parties.each_ref().map(|party| party.receive_group_setting(&group, setting, UnreadSender(None)));
+    assert_eq!(lifetimes, [Some(60); 3], "S622");
+}
+
+#[test]
+fn group_text_after_two_unfetched_changes_has_the_second_lifetime() {
+    let (parties, group) = create_group_members();
+    let [owner, writer, reader] = &parties;
+    let [first, second] = [(Some(60), 4), (None, 2)]
+        .map(|(seconds, age_minutes)| owner.change_setting_offline(group.id, seconds, [age_minutes, 0]));
+    reader.update(|records| records.recover_timer_setting(group.id, first));
+    send_group_text(&parties, (&group, 1), 10, None);
+    for party in [writer, reader] {
+        party.receive_group_setting(&group, first, UnreadSender(Some(owner.contact.id)));
+        assert_eq!(party.receive_group_setting(&group, second, UnreadSender(None)), None, "L623");
+    }
+}
+
+#[test]
+fn text_that_is_released_after_an_unfetched_change_disappears_at_both_ends() {
+    let (alice, bob) = create_online_pair();
+    bob.queue_message(&alice, "held");
+    alice.change_setting_offline(bob.contact.id, Some(60), [2, 0]);
+    let (notice, bob) = (alice.send_message(&bob, "notice", 100), Party::open(bob.disk.copy_files(), 7));
+    bob.queue_message(&alice, "later");
+    bob.release_messages();
+    transfer_cells(&bob, &alice, 101..104);
+    bob.receive_cell(&alice, &notice, None);
+    assert_eq!([alice.list_lifetimes(&bob)[3], bob.list_lifetimes(&alice)[1]], [Some(60); 2], "S624");
+}
