@@ -12,4 +12,5 @@ each few polls. A first fix allowed only the 146 cells of one file, and another 
 **Tests.** `sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion`, `sender_of_six_photos_is_no_flooder`,
 `sender_of_twenty_photos_is_no_flooder`.
 
-**Cost.** After an absence, a flooder with fewer than 312 cells is named only once 12 are finished or have not decrypted. A flooder that announces files gets their allowance.
+**Cost.** After an absence, a flooder with fewer than 312 cells is named only once 12 are finished or have not decrypted. That took 2 more rounds for 280 invalid cells.
+A flooder that announces files gets their allowance, and is not named below 312 unread cells.

@@ -24,6 +24,8 @@ pub(super) const ORIGINAL_IDS: Table<MessageId> = Table::with_version(159, 1);
 pub(super) struct HeldMessage {
     outbox_id: u64,
     id: MessageId,
+    /// The time that the header of `id` states.
+    sent_unix_millis: u64,
     /// Whether the recipient can have the text.
     pub may_arrive: bool,
     /// Whether only `transfer` is held.
@@ -70,7 +72,14 @@ impl Transaction<'_> {
             for file in conversation.files.outgoing.list_progress().into_iter().filter(|file| !file.was_saved) {
                 let Some(outbox_id) = file.outbox_id else { continue };
                 let transfer = conversation.files.outgoing.extract_transfer(file.id);
-                let held = HeldMessage { outbox_id, id: file.id, may_arrive: true, is_caption_saved: true, transfer };
+                let held = HeldMessage {
+                    outbox_id,
+                    id: file.id,
+                    sent_unix_millis: 0,
+                    may_arrive: true,
+                    is_caption_saved: true,
+                    transfer,
+                };
                 records.insert(HELD_MESSAGES, get_held_key(peer_id, outbox_id), &held)?;
             }
             Ok(())
@@ -95,7 +104,14 @@ impl Transaction<'_> {
         if message.part_count > 1 {
             self.insert(PART_COUNTS, (outbox_id, 0, 0), &message.part_count)?;
         }
-        let held = HeldMessage { outbox_id, id: message.id, may_arrive, is_caption_saved: false, transfer };
+        let held = HeldMessage {
+            outbox_id,
+            id: message.id,
+            sent_unix_millis: message.sent_unix_millis,
+            may_arrive,
+            is_caption_saved: false,
+            transfer,
+        };
         self.insert(HELD_MESSAGES, get_held_key(peer, outbox_id), &held)
     }
 
@@ -108,7 +124,7 @@ impl Transaction<'_> {
                 let keeps_id = !is_group_id(record.to_id) && peer.conversation.outgoing.can_append_id(held.id);
                 // A recipient orders by identifier and time, so both are new or neither is.
                 let (id, unix_millis) = if keeps_id {
-                    (held.id, record.queued_unix_millis)
+                    (held.id, held.sent_unix_millis)
                 } else {
                     (records.allocate_message_id(peer)?, records.unix_millis)
                 };

@@ -215,15 +215,17 @@ impl Transaction<'_> {
         self.store_unmarked_setting(contact.id, setting)
     }
 
-    /// Adopts a `setting` that `peer`, or the owner of that group, has stated without a message, if it is shorter. This client may
-    /// be new or restored, or may not have the message yet. Only a message, which the user sees, extends a lifetime.
+    /// Adopts a later `setting` that `peer`, or the owner of that group, has stated without a message. This client may be new or
+    /// restored, or may not have the message yet. A contact extends a lifetime only by a message, which the user sees. Nobody resends
+    /// a group's message to a member that has missed it.
     pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let setting = setting.clamp_fields();
         let old_setting = self.get_timer_setting(peer)?;
         if setting == old_setting {
             return self.record_setting(peer, setting);
         }
-        if !setting.shortens_lifetime(old_setting) {
+        let is_later = old_setting.merge_setting(setting) == setting;
+        if !(setting.shortens_lifetime(old_setting) || (is_later && crate::is_group_id(peer))) {
             return self.add_to_setting_history(peer, setting);
         }
         self.store_unmarked_setting(peer, setting)

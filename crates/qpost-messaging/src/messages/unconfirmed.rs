@@ -114,6 +114,11 @@ impl UnconfirmedMessage {
         Some(Transition { outbox_id: self.outbox_id?, kind })
     }
 
+    fn create_saved_transition(&self) -> Option<Transition> {
+        let submissions = self.parts.iter().filter_map(|part| part.get_submission()).collect();
+        self.create_transition(TransitionKind::Saved(submissions))
+    }
+
     /// Reports that a part is queued again.
     pub fn report_resend(&mut self) -> Option<Transition> {
         self.reported_stage = Stage::Queued;
@@ -130,6 +135,10 @@ impl UnconfirmedMessage {
         for index in 0..self.parts.len() {
             let old = self.parts[index];
             self.parts[index] = old.apply_outcome(submission, outcome);
+            if old == Transmission::Submitted(submission) && self.reported_stage.min(self.get_stage()) == Stage::Saved {
+                // A repetition is saved.
+                transitions.extend(self.create_saved_transition());
+            }
             if old != Transmission::Queued && self.parts[index] == Transmission::Queued {
                 self.lost_parts.extend((old == Transmission::Saved(submission)).then_some((submission, index)));
                 // A message that is still reported as saved has an earlier submission, which this one has only repeated.
@@ -169,8 +178,7 @@ impl UnconfirmedMessage {
     pub fn report_progress(&mut self, stage: Stage, transitions: &mut Vec<Transition>) {
         if self.reported_stage < Stage::Saved && Stage::Saved <= stage {
             (self.reported_stage, self.was_saved) = (Stage::Saved, true);
-            let submissions = self.parts.iter().filter_map(|part| part.get_submission()).collect();
-            transitions.extend(self.create_transition(TransitionKind::Saved(submissions)));
+            transitions.extend(self.create_saved_transition());
         }
         if self.reported_stage < Stage::Delivered && Stage::Delivered <= stage {
             self.reported_stage = Stage::Delivered;

@@ -36,7 +36,7 @@ impl Party {
         run_call(self.client.list_inbox(0)).into_iter().rev().find_map(|message| message.file).unwrap()
     }
 
-    fn load_last_file(&self) -> Vec<u8> {
+    pub(super) fn load_last_file(&self) -> Vec<u8> {
         run_call(self.client.load_file_content(MessageReference::Inbox(self.get_last_file().id))).to_vec()
     }
 

@@ -45,7 +45,12 @@ impl Party {
             records.recover_timer_setting(group.id, setting)?;
             records.apply_pending_timers(&unread)
         });
-        run_call(self.client.list_messages(group.id, u64::MAX, 50))[0].timer?.lifetime_seconds
+        self.list_group_lifetimes(group)[0]
+    }
+
+    fn list_group_lifetimes(&self, group: &Contact) -> Vec<Option<u32>> {
+        let messages = run_call(self.client.list_messages(group.id, u64::MAX, 50));
+        messages.iter().map(|message| message.timer?.lifetime_seconds).collect()
     }
 }
 
@@ -99,4 +104,15 @@ fn text_that_is_released_after_an_unfetched_change_disappears_at_both_ends() {
     transfer_cells(&bob, &alice, 101..104);
     bob.receive_cell(&alice, &notice, None);
     assert_eq!([alice.list_lifetimes(&bob)[3], bob.list_lifetimes(&alice)[1]], [Some(60); 2], "S624");
+}
+
+#[test]
+fn member_that_has_missed_the_end_of_a_lifetime_adopts_that_from_a_snapshot() {
+    let (parties, group) = create_group_members();
+    let settings = [Some(60), None].map(|seconds| parties[0].change_setting_offline(group.id, seconds, [2, 0]));
+    for index in [0, 1, 0] {
+        parties[1].update(|records| records.recover_timer_setting(group.id, settings[index]));
+    }
+    send_group_text(&parties, (&group, 1), 10, None);
+    assert_eq!([&parties[1], &parties[2]].map(|party| party.list_group_lifetimes(&group)), [[None]; 2], "L625");
 }

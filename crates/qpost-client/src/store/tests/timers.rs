@@ -375,3 +375,16 @@ fn copy_that_would_outlast_a_disappearing_text_needs_the_consent_of_the_user() {
     }
     run_call(alice.client.forward_message(0, bob.contact.id, true, false));
 }
+
+#[test]
+fn file_that_has_disappeared_is_resent_after_a_restore() {
+    let ((alice, bob), content) = (create_timed_pair(), create_random_bytes(0, 9000));
+    exchange_cells(&alice, &bob, 10..30);
+    alice.queue_file(&bob, "photo.jpg", &content);
+    (30..40).for_each(|round| _ = alice.submit_cell(round, DELIVERED));
+    assert_eq!(alice.expire_messages(61), (0, 0));
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 62);
+    run_timeouts(&alice, 41..60).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    exchange_cells(&alice, &bob, 60..150);
+    assert!(bob.load_last_file() == content);
+}

@@ -189,6 +189,11 @@ fn released_duplicate_keeps_the_order_of_the_texts_before_it() {
 }
 
 #[test]
+fn text_that_is_released_twice_keeps_the_time_of_its_identifier() {
+    assert_eq!(find_violation(&Scenario::generate(200_469), None), None, "W626");
+}
+
+#[test]
 fn removing_any_rule_violates_an_invariant() {
     assert_eq!(find_violation(&Scenario::create_expired_receipt(), None), None);
     let is_detected = |&(rule, invariant, _): &Mutation| {
