@@ -10,7 +10,11 @@ use qpost_lab::simulate::{LinkOptions, SimulationOptions, simulate_seeds};
 use qpost_lab::workload::Scenario;
 
 fn simulate_scenario(scenario: Scenario, seeds: Range<u64>) -> Vec<(u64, Verdict)> {
-    let options = SimulationOptions { scenario: Some(scenario), clients: 6, ..SimulationOptions::default() };
+    simulate_with_clients(scenario, seeds, 6)
+}
+
+fn simulate_with_clients(scenario: Scenario, seeds: Range<u64>, client_count: usize) -> Vec<(u64, Verdict)> {
+    let options = SimulationOptions { scenario: Some(scenario), clients: client_count, ..SimulationOptions::default() };
     let results = simulate_seeds(seeds, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
     Vec::from_iter(
         results
@@ -35,10 +39,8 @@ fn long_stall_with_queued_mail_keeps_every_promise() {
 }
 
 fn assert_seed_with_all_clients(scenario: Scenario, seed: u64) {
-    let options = SimulationOptions { scenario: Some(scenario), ..SimulationOptions::default() };
-    let results =
-        simulate_seeds(seed..seed + 1, None, &options, |_, _, record| Ok(check_history(&record?.assemble_history())));
-    results.into_iter().for_each(|(seed, verdict)| assert_all_read(seed, &verdict.unwrap()));
+    let results = simulate_with_clients(scenario, seed..seed + 1, SimulationOptions::default().clients);
+    results.iter().for_each(|(seed, verdict)| assert_all_read(*seed, verdict));
 }
 
 #[test]
