@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use qpost_runtime::Environment;
-use qpost_server::{ServerError, ServerOptions, get_leave_timeout, run_server};
+use qpost_server::{ServerError, ServerOptions, erase_closed_epoch_keys, get_leave_timeout, run_server};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -65,6 +65,7 @@ impl<F: Fn() -> Option<Duration> + Sync> Supervisor<F> {
                 biased;
                 () = shutdown.clone() => return Ok(()),
                 () = self.wait_for_budget(|budget| !is_paused(budget)) => {}
+                never = self.erase_keys_within_limit() => match never {},
             }
             let leave = async {
                 tokio::select! {
@@ -82,6 +83,18 @@ impl<F: Fn() -> Option<Duration> + Sync> Supervisor<F> {
             }
             _ = timeout(MIN_PAUSE, shutdown.clone()).await;
         }
+    }
+
+    /// Erases the paused server's epoch keys as their epochs close, with the traffic that its leave has left.
+    async fn erase_keys_within_limit(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            () = self.wait_for_budget(|budget| budget.is_some_and(|budget| !budget.allows_download)) => {}
+            Err(error) = erase_closed_epoch_keys(self.environment.clone(), self.options.clone()) => {
+                tracing::warn!(%error, "cannot erase the keys of closed epochs");
+            }
+        }
+        std::future::pending().await
     }
 
     /// Records the latest traffic, and returns the budget if there is a limit.

@@ -12,6 +12,8 @@ use super::traffic_log::{DAY_MILLIS, TrafficLog};
 const MIN_LEAVE_FRACTION: f64 = 0.002;
 /// The leaves' worth of bytes that remain when the server begins to leave. It stops at once when one remains.
 const RESERVED_LEAVE_COUNT: f64 = 3.0;
+/// The leaves' worth of bytes that remain when a paused server ends its downloads of the ledger's state.
+const MIN_REMAINING_LEAVE_COUNT: f64 = 0.125;
 const UNIX_EPOCH: Date = date(1970, 1, 1);
 /// A day in the year 9910. The calendar ends in 9999.
 const MAX_DAY: u64 = 2_900_000;
@@ -51,6 +53,9 @@ pub struct TrafficBudget {
     /// Whether too few bytes remain to continue a graceful leave.
     #[serde(skip)]
     pub(super) is_exhausted: bool,
+    /// Whether enough bytes remain to continue a download of the ledger's state.
+    #[serde(skip)]
+    pub(super) allows_download: bool,
 }
 
 impl TrafficLimit {
@@ -88,6 +93,7 @@ impl TrafficLimit {
             reset_date: month.end,
             mode,
             is_exhausted: used_bytes + leave_bytes >= limit_bytes,
+            allows_download: used_bytes + MIN_REMAINING_LEAVE_COUNT * leave_bytes < limit_bytes,
         }
     }
 }

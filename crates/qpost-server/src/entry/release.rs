@@ -42,11 +42,16 @@ impl UndeliverableReporters {
     }
 }
 
-/// Iterates over the superseded epochs that accept no submission in `round`, and whose graded shares have been forwarded.
-pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
-    let is_releasable =
+/// Iterates over the superseded epochs that accept no submission in `round`.
+pub(super) fn iter_ended_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
+    let has_ended =
         move |open: &&OpenEpoch| round.saturating_sub(open.end_round) >= EPOCH_OVERLAP_ROUNDS + RELEASE_DELAY_ROUNDS;
-    state.epochs.earlier.iter().filter(is_releasable).take_while(|open| !has_unforwarded_grades(state, open))
+    state.epochs.earlier.iter().filter(has_ended)
+}
+
+/// Iterates over those of them whose graded shares have been forwarded.
+pub(super) fn iter_releasable_epochs(state: &LedgerState, round: Round) -> impl Iterator<Item = &OpenEpoch> {
+    iter_ended_epochs(state, round).take_while(|open| !has_unforwarded_grades(state, open))
 }
 
 /// Counts the [`UndeliverableReport`] in `message`, if `sender` is a key holder of its epoch.

@@ -11,8 +11,9 @@ use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet};
 
 use super::Entry;
 use super::forward::Batch;
+use super::grades::has_unforwarded_grades;
 use super::reconstruct::collect_submissions;
-use super::release::iter_releasable_epochs;
+use super::release::iter_ended_epochs;
 use super::undeliverable::find_silent_members;
 use crate::ServerError;
 use crate::ledger::{LedgerView, OpenEpoch};
@@ -22,8 +23,8 @@ const RESTRICTION_DELAY_ROUNDS: Round = 3;
 /// The rounds between two further restrictions of a key.
 const RESTRICTION_PERIOD_ROUNDS: Round = 8;
 
-/// Returns those of `clients` that have a committee in which `reconstruct_count` members may hold a share of a pending
-/// submission of `open`, according to the `batches` of `round`.
+/// Returns those of `clients` that have a committee in which enough members to deliver a pending submission of `open` may
+/// hold a share of it, according to the `batches` of `round`.
 fn find_needed_clients(
     view: &LedgerView,
     (open, holder_index): (&OpenEpoch, usize),
@@ -39,6 +40,10 @@ fn find_needed_clients(
     }
     let deferred: BTreeMap<_, _> = batches.iter().map(|(member, batch)| (*member, &batch.deferred_clients)).collect();
     let (committees, sizes) = (view.get_committees(epoch), epoch.get_committee_sizes());
+    let min_count = match has_unforwarded_grades(&view.state, open) {
+        true => sizes.get_honest_save_count(epoch.threshold),
+        false => sizes.reconstruct_count,
+    };
     let is_needed = |&client: &ClientId| {
         let may_hold = |&member: &ServerId| {
             silent.contains(member)
@@ -46,7 +51,7 @@ fn find_needed_clients(
                 || deferred.get(&member).is_some_and(|clients| clients.contains(client))
         };
         let count_holding = |choice| committees.get_committee(client, choice).into_iter().filter(may_hold).count();
-        (0..COMMITTEE_CHOICES).any(|choice| count_holding(choice) >= sizes.reconstruct_count)
+        (0..COMMITTEE_CHOICES).any(|choice| count_holding(choice) >= min_count)
     };
     clients.iter().copied().filter(is_needed).collect()
 }
@@ -61,8 +66,10 @@ pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round)
     };
     let mut epochs_by_key: BTreeMap<ExchangeKey, Vec<_>> = BTreeMap::new();
     let mut old_count = 0;
-    // The delay counts in `round`, because `state.round` does not advance during a stall.
-    for open in iter_releasable_epochs(state, round.saturating_sub(RESTRICTION_DELAY_ROUNDS).min(state.round)) {
+    // `state.round` does not advance during a stall. The batches of more than t peers then show that `round` has come.
+    let peer_count = entry.forwarded_pieces.get_senders(round).iter().filter(|&id| id != entry.context.id).count();
+    let proven_round = if peer_count > state.threshold { round } else { state.round };
+    for open in iter_ended_epochs(state, round.saturating_sub(RESTRICTION_DELAY_ROUNDS).min(proven_round)) {
         old_count += 1;
         if let Some((holder_index, public_key)) = find_own_key(&open.epoch) {
             epochs_by_key.entry(public_key).or_default().push((open, holder_index));

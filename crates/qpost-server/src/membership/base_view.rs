@@ -96,11 +96,7 @@ pub async fn download_base_view(
             };
         for (endpoint, error) in &failures {
             // Any former server can introduce itself, so its refusal must not stop this one.
-            if let JoinError::Refused(refusal) = *error
-                && matches!(
-                    refusal,
-                    Refusal::InvitationUsed | Refusal::InvitationExpired | Refusal::Revoked | Refusal::SlotReassigned
-                )
+            if let Some(refusal) = error.find_final_refusal()
                 && bootstrap.contains(endpoint)
             {
                 return Err(ServerError::Refused(refusal));

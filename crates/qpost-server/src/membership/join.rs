@@ -95,6 +95,17 @@ pub enum JoinError {
     Storage(#[from] Box<ServerError>),
 }
 
+impl JoinError {
+    /// Returns the member's refusal, if it means that the ledger never admits this server's identity again.
+    pub fn find_final_refusal(&self) -> Option<Refusal> {
+        use Refusal::{InvitationExpired, InvitationUsed, Revoked, SlotReassigned};
+        match *self {
+            Self::Refused(refusal @ (InvitationUsed | InvitationExpired | Revoked | SlotReassigned)) => Some(refusal),
+            _ => None,
+        }
+    }
+}
+
 /// A connection to a member.
 pub struct BootstrapPeer(FrameSender, FrameReceiver);
 

@@ -3,6 +3,7 @@
 mod address;
 mod base_view;
 mod epoch_keys;
+mod erasure;
 mod join;
 mod later_lineage;
 mod leave;
@@ -19,7 +20,6 @@ use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::incarnation::{Incarnation, IncarnationChange, MAX_LISTED_EPOCH_KEYS};
 use qpost_protocol::keys::{ExchangeKey, Signed};
-use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +27,8 @@ use tokio::time::{Instant, sleep, timeout};
 use self::address::adopt_moved_address;
 pub use self::base_view::{BASE_SNAPSHOT_FILE, check_first_start, download_base_view, read_base_view};
 pub use self::epoch_keys::{EpochKeys, is_epoch_key_stored, store_new_epoch_key};
+pub use self::erasure::erase_closed_epoch_keys;
+use self::erasure::{ERASURE_DELAY_ROUNDS, FinalRefusals, list_needed_keys};
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;
@@ -37,7 +39,7 @@ use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachabili
 pub use self::rendezvous::run_rendezvous;
 use crate::ServerError;
 use crate::context::Context;
-use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerState, LedgerView, Transaction};
+use crate::ledger::{ChainStore, LedgerState, LedgerView, Transaction};
 use crate::lineage::install_lineage;
 use crate::transport::{LimitHistory, limit_wakeups};
 pub use reachability::REACHABILITY_ACTION;
@@ -106,8 +108,8 @@ struct MembershipTask<'a> {
     failed_test_count: u32,
     /// Whether this server stays out of the mesh because it is unreachable.
     is_withdrawn: bool,
-    /// The transport keys of the members that have refused this server as revoked since its latest download of a state.
-    revocation_reporters: BTreeSet<ExchangeKey>,
+    /// Those since this server's latest download of a state.
+    final_refusals: FinalRefusals,
 }
 
 impl MembershipTask<'_> {
@@ -192,28 +194,9 @@ impl MembershipTask<'_> {
         if state.round < self.first_erasure_round {
             return Ok(());
         }
-        let own_id = self.membership.context.id;
-        let open_keys = state
-            .iter_open_epochs()
-            .filter_map(|epoch| Some(epoch.holders[epoch.find_holder_index(own_id)?].epoch_key));
-        // The membership floor can keep a withdrawn server a member indefinitely. It announces a new key when it returns.
-        let member = state.members.get(&own_id).filter(|member| !(self.is_withdrawn && member.is_silent()));
-        let next_key = member.map(|member| member.epoch_key);
-        self.membership
-            .epoch_keys
-            .erase_other_keys(&open_keys.chain(next_key).chain(self.pending_key).collect::<Vec<_>>())
-            .await
-    }
-
-    /// Erases the keys of all epochs if more than t members of `state`, and thus an honest one, refuse this server as revoked.
-    /// It gets no later state, and no submission waits for it.
-    async fn erase_keys_if_revoked(&mut self, state: &LedgerState) -> Result<(), ServerError> {
-        let member_keys = BTreeSet::from_iter(state.members.values().map(|member| member.get_endpoint().transport_key));
-        self.revocation_reporters.retain(|key| member_keys.contains(key));
-        if self.revocation_reporters.len() <= state.threshold {
-            return Ok(());
-        }
-        self.membership.epoch_keys.erase_other_keys(self.pending_key.as_slice()).await
+        let mut needed = list_needed_keys(state, self.membership.context.id, self.is_withdrawn);
+        needed.extend(self.pending_key);
+        self.membership.epoch_keys.erase_other_keys(&needed).await
     }
 
     /// Leaves the mesh if no member can dial this server, and the rounds can do without it.
@@ -298,8 +281,7 @@ impl MembershipTask<'_> {
             () = downloads.wait_until_idle(min_duration) => Err(Vec::new()),
         };
         result.map_err(|failures| {
-            let reporters = failures.iter().filter(|(_, error)| matches!(error, JoinError::Refused(Refusal::Revoked)));
-            self.revocation_reporters.extend(reporters.map(|(endpoint, _)| endpoint.transport_key));
+            self.final_refusals.record_failures(&view.state, &failures);
             if let Some(reason) = unreachable_reason {
                 return reason;
             }
@@ -332,7 +314,7 @@ impl MembershipTask<'_> {
                 if view.state.height >= own_height {
                     self.erase_unused_keys(&view.state).await?;
                 }
-                self.revocation_reporters.clear();
+                self.final_refusals = FinalRefusals::default();
                 self.update_peers(&view.state);
                 self.next_join_time = Instant::now() + 2 * context.timeouts.step;
             }
@@ -340,7 +322,9 @@ impl MembershipTask<'_> {
                 self.next_join_time = Instant::now() + context.timeouts.step;
                 tracing::info!("{reason}");
                 context.progress.lock().waiting_reason = Some(reason);
-                self.erase_keys_if_revoked(&view.state).await?;
+                if self.final_refusals.exceeds_threshold(&view.state) {
+                    epoch_keys.erase_other_keys(self.pending_key.as_slice()).await?;
+                }
             }
         }
         Ok(())
@@ -389,12 +373,12 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         peers_height: 0,
         limit_history: LimitHistory::default(),
         pending_key: None,
-        first_erasure_round: membership.context.get_round() + ANNOUNCEMENT_ROUNDS + 2,
+        first_erasure_round: membership.context.get_round() + ERASURE_DELAY_ROUNDS,
         next_join_time: Instant::now(),
         next_test_time: Instant::now() + REACHABILITY_TEST_ROUNDS * membership.context.parameters.get_round_duration(),
         failed_test_count: 0,
         is_withdrawn: false,
-        revocation_reporters: BTreeSet::new(),
+        final_refusals: FinalRefusals::default(),
     };
     let mut last_connected_time = Instant::now();
     loop {

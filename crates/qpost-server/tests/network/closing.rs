@@ -126,7 +126,6 @@ fn superseded_key_is_restricted_during_a_stall_after_the_releases() {
 }
 
 #[test]
-#[should_panic(expected = "S438")]
 fn superseded_key_is_restricted_during_a_stall_before_the_releases() {
     assert_eq!(count_whole_keys_after_stall(32), 0, "S438: the superseded key is whole");
 }
@@ -162,4 +161,46 @@ fn server_that_cannot_return_erases_its_key_only_once_the_epoch_has_closed() {
     cluster.servers[9].log.lock().listen_address = None;
     cluster.restart_server(9);
     cluster.wait_until_serving(9, 4);
+}
+
+#[test]
+fn replaced_server_erases_its_epoch_keys() {
+    let mut cluster = Cluster::start_network(5, 10, ParameterChanges::default());
+    let grant = cluster.network.organizer.invite_operators(&[("library".into(), 1)]).unwrap().remove(0);
+    let slot = grant.select_slot(None).unwrap();
+    let replaced = cluster.add_slot_server(&slot);
+    cluster.wait_for_status(replaced, 10, |status| status.is_key_holder);
+    let names = list_files(&cluster, replaced, "epoch-keys/");
+    cluster.crash_servers(replaced..replaced + 1);
+    let successor = cluster.add_slot_server(&slot);
+    cluster.wait_until_serving(successor, 10);
+    cluster.restart_server(replaced);
+    cluster.run_rounds(6);
+    let remaining = list_files(&cluster, replaced, "epoch-keys/");
+    assert!(!names.is_empty() && names.iter().all(|name| !remaining.contains(name)), "remaining is {remaining:?}");
+}
+
+/// With 25 servers, t is 5, and members store graded shares.
+#[test]
+fn stall_restricts_a_superseded_key_with_graded_shares_and_loses_no_saved_message() {
+    let mut cluster = Cluster::start_network(6, 25, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    cluster.wait_for_status(0, 10, |status| status.epoch == 1 && status.round > 10);
+    cluster.send_text(0, 1);
+    cluster.wait_until_saved(1);
+    cluster.stop_client(0);
+    cluster.crash_servers(16..25);
+    cluster.run_rounds(12);
+    assert_eq!(count_first_key_files(&cluster, 0, "epoch-keys/"), 0, "the superseded key is whole");
+    (16..25).for_each(|server| cluster.restart_server(server));
+    cluster.assert_all_read(10);
+}
+
+#[test]
+#[should_panic(expected = "S438")]
+fn disk_of_a_stopped_server_has_no_key_of_a_closed_epoch() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    cluster.stop_servers(3..4, 3 * ROUND);
+    cluster.run_rounds(40);
+    assert!(!has_first_key(&cluster, 0), "the first epoch is open");
+    assert!(!has_first_key(&cluster, 3), "S438: the stopped server has its key of a closed epoch");
 }

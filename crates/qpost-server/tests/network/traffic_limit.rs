@@ -71,11 +71,25 @@ fn server_leaves_before_its_limit_despite_crashes_and_returns_in_the_next_month(
 }
 
 #[test]
-#[should_panic(expected = "S438")]
 fn paused_server_erases_its_key_of_a_closed_epoch() {
     let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
     restart_with_limit(&mut cluster, 3, Some(TrafficLimit { limit_bytes: 1_000_000, reset_day: 16 }));
     cluster.run_rounds(40);
     assert!(!has_first_key(&cluster, 0), "the first epoch is open");
     assert!(!has_first_key(&cluster, 3), "S438: the paused server has its key of a closed epoch");
+}
+
+#[test]
+fn paused_server_keeps_the_key_of_a_stalled_epoch_and_erases_it_later_within_its_limit() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    let limit = TrafficLimit { limit_bytes: 1_000_000, reset_day: 16 };
+    let traffic = restart_with_limit(&mut cluster, 3, Some(limit));
+    cluster.run_rounds(3);
+    cluster.crash_servers(6..10);
+    cluster.run_rounds(30);
+    assert!(has_first_key(&cluster, 3), "the key of an open epoch is erased");
+    (6..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(60);
+    assert!(!has_first_key(&cluster, 3), "the paused server has its key of a closed epoch");
+    assert!(count_bytes(&traffic) < limit.limit_bytes, "used_bytes is {}", count_bytes(&traffic));
 }
