@@ -11,12 +11,25 @@ use super::fence::{accept_fence, build_fence_response};
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
 use crate::identity::read_signed_genesis;
-use crate::ledger::{SNAPSHOT_CHUNK_BYTES, Transaction};
+use crate::ledger::{JoinRequest, SNAPSHOT_CHUNK_BYTES};
 
 /// The limits per joining server and round.
 const MAX_REQUESTS: usize = 64;
 const MAX_SNAPSHOTS: usize = 4;
 const MAX_CHAIN_PAGES: usize = 32;
+
+/// Proposes `request` alone, or together with waiting ones if only that meets the operator limit.
+fn propose_join(Inbound { context, waiting_joins, .. }: &Inbound, request: JoinRequest) -> Result<(), Refusal> {
+    let (state, transaction) = (&context.get_view().state, request.build_transaction());
+    match context.propose_transaction(&transaction) {
+        Err(Refusal::OperatorLimit) => state.authenticate_transaction(&transaction)?,
+        result => return result,
+    }
+    let joins = waiting_joins.lock().add_request(request, state, context.get_round());
+    // A proposed transaction may omit `request`, whose server therefore keeps asking.
+    _ = context.propose_transaction(&joins);
+    Err(Refusal::OperatorLimit)
+}
 
 async fn handle_request(
     inbound: &Inbound,
@@ -53,10 +66,8 @@ async fn handle_request(
         // A restored backup asks again with the address in the snapshot.
         Request::Join(_) if is_moved => Err(Refusal::NotAdmitted),
         Request::Join(announcement) => {
-            inbound.context.propose_transaction(&match delegation.cloned() {
-                Some(delegation) => Transaction::AssignSlot(Box::new((admission.clone(), delegation)), announcement),
-                None => Transaction::JoinServer(Box::new(admission.clone()), announcement),
-            })?;
+            let credential = ServerCredential { admission: admission.clone(), delegation: delegation.cloned() };
+            propose_join(inbound, JoinRequest { credential, announcement })?;
             Err(Refusal::NotAdmitted)
         }
         Request::GetSnapshot | Request::GetGenesis

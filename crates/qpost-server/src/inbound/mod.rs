@@ -28,6 +28,7 @@ pub use self::standby::serve_connections_in_standby;
 use crate::context::Context;
 use crate::entry::Entry;
 use crate::epochs::Chain;
+use crate::ledger::WaitingJoins;
 use crate::lineage::Founder;
 use crate::membership::Presence;
 use crate::monitoring::Monitoring;
@@ -56,6 +57,7 @@ pub struct Inbound {
     pub results: Arc<ResultStore>,
     pub dropbox: Dropbox,
     pub statements: Arc<Statements>,
+    pub waiting_joins: parking_lot::Mutex<WaitingJoins>,
 }
 
 /// The reason that an initiator's connection ended. All are the initiator's or the network's doing.

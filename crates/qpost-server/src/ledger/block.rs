@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::closing::EpochRelease;
 use super::exclusions::Accusation;
 use super::holders::RowReport;
+use super::joint_joins::JoinRequest;
 use super::reencoding::EncodingReport;
 
 /// The most transactions in one block.
@@ -65,6 +66,8 @@ pub enum Transaction {
     RecoverParameters(Box<Signed<Order>>),
     /// Passes from the [rules](super::state::Rules) of protocol version 4 to those of version 5. Any proposer adds it.
     ActivateRules,
+    /// Adds servers whose operators stay within the threshold only because they raise it together.
+    JoinServers(Vec<JoinRequest>),
 }
 
 /// The public result of an attempt. Its holders have fsynced their shares under its digest.

@@ -5,16 +5,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qpost_protocol::parameters::get_crash_tolerance;
+use qpost_protocol::parameters::{get_crash_tolerance, get_ledger_quorum};
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::closing::MIN_ABSENCE_SEALS;
 use super::members::DEPARTURE_COMMITS;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// The shortest time for which a peak counts, so that it outlasts a nightly absence whatever the length of a round.
 const MIN_PEAK_MILLIS: u64 = 24 * 3600 * 1000;
+
+/// The joins within which 30% of the servers, rounded down, rise by one.
+const ROUNDING_PERIOD_JOINS: usize = 4;
 
 /// Returns the fewest members that absences leave of `peak_count`: over 90%.
 pub fn get_member_floor(peak_count: usize) -> usize {
@@ -54,6 +57,48 @@ impl LedgerState {
     /// Returns by how many the members exceed the floor.
     pub(super) fn count_members_above_floor(&self) -> usize {
         self.members.len().saturating_sub(get_member_floor(self.get_peak_member_count()))
+    }
+
+    /// Returns whether `kept_count` silent members complete a consensus quorum after a change of turn: they are part of 30% of
+    /// the peak that return, while 30% of all servers stop, and none of the `present_count` others was absent.
+    fn has_turn_quorum(&self, present_count: usize, kept_count: usize) -> bool {
+        let server_count = present_count + get_crash_tolerance(self.member_peak.get_max_count());
+        let member_count = present_count + kept_count;
+        member_count.saturating_sub(get_crash_tolerance(server_count)) >= get_ledger_quorum(member_count)
+    }
+
+    /// Returns the number of members that are not silent, and of those that are.
+    fn count_present_and_silent(&self) -> (usize, usize) {
+        let silent_count = self.members.values().filter(|member| member.is_silent()).count();
+        (self.members.len() - silent_count, silent_count)
+    }
+
+    /// Returns whether a join must not replace a silent member, because a change of turn may need all of them.
+    pub(super) fn are_silent_members_needed(&self) -> bool {
+        let (present_count, silent_count) = self.count_present_and_silent();
+        // The rounding of 30% makes `has_turn_quorum` need one more member after some joins, and a removal is final.
+        let needs_all = |join_count| !self.has_turn_quorum(present_count + join_count, silent_count.saturating_sub(1));
+        self.rules >= Rules::V5
+            && self.has_turn_quorum(present_count + 1, silent_count)
+            && (1..=ROUNDING_PERIOD_JOINS).any(needs_all)
+            && self.survives_loss_of_silent(self.members.len() + 1)
+    }
+
+    /// Returns whether 70% of the peak are a consensus quorum of `member_count` members, which allows 5% above the peak.
+    fn survives_loss_of_silent(&self, member_count: usize) -> bool {
+        let peak_count = self.member_peak.get_max_count();
+        peak_count - get_crash_tolerance(peak_count) >= get_ledger_quorum(member_count)
+    }
+
+    /// Removes the silent members above the peak once they are too few for a change of turn.
+    pub(super) fn remove_surplus_members(&mut self) {
+        let (present_count, silent_count) = self.count_present_and_silent();
+        if self.rules >= Rules::V5 && !self.has_turn_quorum(present_count, silent_count) {
+            let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());
+            let silent = self.members.iter().filter(|(_, member)| member.is_silent());
+            let removed: ServerSet = silent.take(surplus_count).map(|(&id, _)| id).collect();
+            self.remove_members(|id, _| removed.contains(id));
+        }
     }
 
     /// Removes silent members down to the floor, those with the shortest absence first. Once the floor has kept a group of up

@@ -135,7 +135,12 @@ impl LedgerState {
                 .next()
                 .or_else(|| self.find_spare_member(server));
         }
-        self.find_replaced_member().or_else(|| self.find_spare_member(server))
+        let is_kept = |id: &ServerId| {
+            self.members[id].is_silent()
+                && self.are_silent_members_needed()
+                && self.check_threshold_rise(server, self.derive_join_threshold(None)).is_ok()
+        };
+        self.find_replaced_member().map_or_else(|| self.find_spare_member(server), |id| (!is_kept(&id)).then_some(id))
     }
 
     fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
@@ -175,15 +180,32 @@ impl LedgerState {
         self.check_join_limits(server)
     }
 
+    /// Returns the members other than `excluded` that the operator of `server` runs.
+    pub(super) fn count_operator_members(&self, server: &ServerAdmission, excluded: Option<ServerId>) -> usize {
+        let operator = server.grant.value.name.to_lowercase();
+        let members = self.members.iter().filter(|&(&id, _)| Some(id) != excluded);
+        members.filter(|(_, member)| member.admission.grant.value.name.to_lowercase() == operator).count()
+    }
+
+    /// Returns the threshold after a join that replaces the member `replaced`, if that is given.
+    fn derive_join_threshold(&self, replaced: Option<ServerId>) -> usize {
+        self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())))
+    }
+
     /// Checks the limits on adding `server`, which is not a member.
     pub(super) fn check_join_limits(&self, server: &ServerAdmission) -> Result<(), Refusal> {
         let replaced = self.select_replaced_member(server);
-        let threshold = self.threshold.max(get_threshold(self.members.len() + usize::from(replaced.is_none())));
-        let operator = server.grant.value.name.to_lowercase();
-        let remaining = self.members.iter().filter(|&(&id, _)| Some(id) != replaced);
-        let operator_count =
-            remaining.filter(|(_, member)| member.admission.grant.value.name.to_lowercase() == operator).count();
-        require_condition(operator_count < threshold, Refusal::OperatorLimit)?;
+        let operator_count = self.count_operator_members(server, replaced);
+        require_condition(operator_count < self.derive_join_threshold(replaced), Refusal::OperatorLimit)?;
+        self.check_join_threshold(server)
+    }
+
+    /// Checks that the stored mail allows the threshold that follows the join of `server`.
+    pub(super) fn check_join_threshold(&self, server: &ServerAdmission) -> Result<(), Refusal> {
+        self.check_threshold_rise(server, self.derive_join_threshold(self.select_replaced_member(server)))
+    }
+
+    fn check_threshold_rise(&self, server: &ServerAdmission, threshold: usize) -> Result<(), Refusal> {
         // Resharing needs t surplus dealers, and only earlier members hold the stored shares.
         let max_threshold = self.commits.threshold + (self.commits.threshold / 10).max(1);
         let is_gradual = threshold <= max_threshold.max(self.threshold);
@@ -260,6 +282,7 @@ impl LedgerState {
             }
         }
         self.record_member_peak();
+        self.remove_surplus_members();
         self.remove_silent_members();
         let members = self.get_member_set();
         Arc::make_mut(&mut self.decoder_slots).update_owners(&members);

@@ -25,6 +25,7 @@ enum TransactionKey {
     LeaveServer(ServerId),
     ReportRows(ServerId),
     JoinServer(ServerId),
+    JoinServers,
     ChangeIncarnation(ServerId),
     AnnounceKey(ServerId),
     AnnounceChainKey(ServerId),
@@ -40,6 +41,7 @@ impl TransactionKey {
             Transaction::ActivateRules => Self::ActivateRules,
             Transaction::JoinServer(server, _) => Self::JoinServer(server.get_id()),
             Transaction::AssignSlot(slot, _) => Self::JoinServer(slot.0.get_id()),
+            Transaction::JoinServers(_) => Self::JoinServers,
             Transaction::JoinClient(client) => Self::JoinClient(client.get_id()),
             Transaction::AnnounceKey(announcement) => match announcement.value.incarnation_change {
                 Some(_) => Self::ChangeIncarnation(announcement.value.server),

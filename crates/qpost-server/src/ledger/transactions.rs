@@ -76,6 +76,9 @@ impl LedgerState {
                 slot.0.is_authentic(self.network) && slot.1.is_authentic(self.network, &slot.0)
             }
             Transaction::ActivateRules => true,
+            Transaction::JoinServers(requests) => {
+                requests.iter().all(|request| self.authenticate_transaction(&request.build_transaction()).is_ok())
+            }
         };
         require_condition(is_authentic, Refusal::Rejected)
     }
@@ -142,6 +145,7 @@ impl LedgerState {
             Transaction::RecordSlot(slot) => self.check_slot_record(&slot.0, &slot.1, round),
             Transaction::RecoverParameters(order) => self.check_parameter_recovery(&order.value),
             Transaction::ActivateRules => require_condition(self.rules < Rules::V5, Refusal::Rejected),
+            Transaction::JoinServers(requests) => self.check_joint_joins(requests, round),
         }
     }
 
@@ -374,6 +378,9 @@ impl LedgerState {
             Transaction::RecordSlot(slot) => self.record_slot(&slot.0, &slot.1),
             Transaction::RecoverParameters(order) => self.recover_parameters(order),
             Transaction::ActivateRules => self.rules = Rules::V5,
+            Transaction::JoinServers(requests) => {
+                requests.iter().for_each(|request| self.apply_transaction(&request.build_transaction()))
+            }
         }
     }
 

@@ -138,6 +138,7 @@ pub(super) async fn start_tasks(
         results: results.clone(),
         dropbox: dropbox.clone(),
         statements: statements.clone(),
+        waiting_joins: Default::default(),
     });
 
     let consensus_config = qpost_consensus::Config {

@@ -211,7 +211,6 @@ fn any_70_percent_include_a_ledger_quorum_after_growth_by_under_a_tenth_during_a
 }
 
 #[test]
-#[should_panic(expected = "H231")]
 fn any_70_percent_include_a_ledger_quorum_after_growth_by_a_seventh_during_a_turn() {
     let running = create_set(0..57).difference(&create_set(15..32));
     assert!(grow_during_a_turn(7).has_ledger_quorum(&running), "H231: 40 of 57 servers cannot decide a block");
@@ -227,5 +226,26 @@ fn newcomers_count_as_replacements_since_no_membership_also_suits_growth_by_a_fi
         let members = create_set(15 - kept_count..60);
         let has_quorum = |running| members.intersection(running).len() >= get_ledger_quorum(members.len());
         assert!(!has_quorum(&after_change_of_turn) || !has_quorum(&after_further_losses), "kept_count is {kept_count}");
+    }
+}
+
+/// The joins are within one commit, or have one commit each.
+#[test]
+fn growth_by_up_to_15_percent_during_a_turn_leaves_a_ledger_quorum_whether_the_group_returns_or_is_lost() {
+    for server_count in (20..=120).chain([250, 500]) {
+        for commit_count in [0, 1] {
+            let (mut state, absent_count) = (create_minute_state(server_count), 3 * server_count / 10);
+            state.record_commits(1, &create_set(0..server_count));
+            state.record_commits(8, &create_set(absent_count..server_count));
+            for end in server_count + 1..=server_count * 115 / 100 {
+                state.add_member(&create_admission(end - 1, &format!("operator{end}")));
+                state.record_commits(commit_count, &create_set(absent_count..end));
+                let after_change = create_set(0..end).difference(&create_set(end - 3 * end / 10..end));
+                let after_losses = create_set(absent_count..server_count);
+                let context = format!("server_count is {server_count}, and end is {end}");
+                assert!(state.has_ledger_quorum(&after_losses), "{context}");
+                assert!(state.has_ledger_quorum(&after_change), "{context}");
+            }
+        }
     }
 }

@@ -1,8 +1,10 @@
 //! The organizer's orders for parameters and restarts.
 
+use qpost_protocol::delegation::ServerCredential;
 use qpost_protocol::wire::Refusal;
 
 use super::*;
+use crate::ledger::{JoinRequest, WaitingJoins};
 
 #[test]
 fn order_does_not_raise_the_threshold_beyond_the_limit_of_the_capacity() {
@@ -31,18 +33,59 @@ fn revocation_of_one_of_the_fewest_members_for_a_round_waits_for_a_lower_thresho
     assert_eq!((state.try_transaction(revocation), state.members.len()), (Ok(()), 6));
 }
 
+fn get_operator(id: u16) -> String {
+    format!("operator{}", id % 5)
+}
+
 /// Each of five operators has two servers, and the restart keeps one of each.
-#[test]
-#[should_panic(expected = "H503")]
-fn second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold() {
-    let get_operator = |id: u16| format!("operator{}", id % 5);
+fn restart_with_one_server_per_operator() -> LedgerState {
     let mut genesis = create_genesis(10, create_parameters(10));
     genesis.servers = (0..10).map(|id| create_admission(id, &get_operator(id))).collect();
     let state = LedgerState { rules: Rules::V5, ..LedgerState::from_genesis(get_network(), &genesis) };
-    let mut state = state.force_restart(&state.create_restart(create_set(0..5), 1)).unwrap();
+    state.force_restart(&state.create_restart(create_set(0..5), 1)).unwrap()
+}
+
+fn create_join_request(id: u16, round: Round) -> JoinRequest {
+    let credential = ServerCredential { admission: create_admission(id, &get_operator(id)), delegation: None };
+    JoinRequest { credential, announcement: create_announcement(id, round) }
+}
+
+#[test]
+fn second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold() {
+    let (mut state, mut waiting) = (restart_with_one_server_per_operator(), WaitingJoins::default());
+    state.report_rows(0..5);
     for _ in 0..10 {
         state.run_rounds(1, &state.get_member_set());
-        (5..10).for_each(|id| _ = state.try_join_as(id, &get_operator(id)));
+        for id in 5..10 {
+            let joins = waiting.add_request(create_join_request(id, state.round), &state, state.round);
+            _ = state.try_transaction(joins);
+            assert!(state.count_largest_operator() <= state.threshold);
+        }
     }
     assert_eq!(state.members.len(), 10, "H503: the returning servers are refused");
+}
+
+#[test]
+fn joint_joins_obey_the_limits_of_single_ones() {
+    let mut state = restart_with_one_server_per_operator();
+    state.run_rounds(3, &create_set(0..5));
+    let round = state.round;
+    let create_requests = |ids: &[u16]| Vec::from_iter(ids.iter().map(|&id| create_join_request(id, round)));
+    let valid = create_requests(&[5, 6, 7, 8, 9]);
+    let try_joins = |state: &LedgerState, requests| state.clone().try_transaction(Transaction::JoinServers(requests));
+    assert_eq!(try_joins(&state, valid.clone()), Err(Refusal::ThresholdDelayed.into()));
+    state.report_rows(0..5);
+    let mut forged = valid.clone();
+    forged[2].announcement = sign_value(0, forged[2].announcement.value.clone());
+    for (requests, expected) in [
+        (create_requests(&[5, 6, 7, 8]), Refusal::OperatorLimit),
+        (create_requests(&[5, 6, 7, 8, 10]), Refusal::OperatorLimit),
+        (create_requests(&[5, 6, 7, 8, 8]), Refusal::Rejected),
+        (create_requests(&[]), Refusal::Rejected),
+        (forged, Refusal::Rejected),
+    ] {
+        assert_eq!(try_joins(&state, requests), Err(expected.into()));
+    }
+    assert!(try_joins(&LedgerState { rules: Rules::V4, ..state.clone() }, valid.clone()).is_err());
+    assert_eq!(try_joins(&state, valid), Ok(()));
 }
