@@ -95,7 +95,6 @@ fn submission_that_is_pending_in_two_restarted_halves_is_not_published_twice() {
 }
 
 #[test]
-#[should_panic(expected = "T492_forgotten_wiped_server: violates NoStrandedServer")]
 fn wiped_server_that_the_ledger_has_forgotten_joins_by_itself() {
     assert_invariants("T492_forgotten_wiped_server");
 }

@@ -67,7 +67,15 @@ impl Identity {
         let Some(slot) = slot else { return write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, self) };
         let delegation = slot.assign_slot(&self.admission, environment.clock.get_unix_millis());
         write_record(&*environment.disk, DELEGATION_FILE, DELEGATION_VERSION, &delegation)?;
-        write_record(&*environment.disk, IDENTITY_FILE, DELEGATED_IDENTITY_VERSION, &(self, Some(delegation)))
+        Self { delegation: Some(delegation), ..self.clone() }.write_identity_file(environment)
+    }
+
+    /// Stores the identity with its present delegation.
+    pub fn write_identity_file(&self, environment: &Environment) -> Result<(), ServerError> {
+        if self.delegation.is_none() {
+            return self.write_identity(environment, None);
+        }
+        write_record(&*environment.disk, IDENTITY_FILE, DELEGATED_IDENTITY_VERSION, &(self, &self.delegation))
     }
 
     pub fn build_credential(&self) -> Box<ServerCredential> {

@@ -11,6 +11,7 @@ mod link_keys;
 mod presence;
 mod reachability;
 mod rendezvous;
+mod stored_bootstrap;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -37,6 +38,7 @@ pub use self::link_keys::run_link_key_derivation;
 pub use self::presence::{Presence, run_introductions, send_introduction};
 use self::reachability::{JOIN_ANSWER_COUNT, MEMBER_ANSWER_COUNT, test_reachability};
 pub use self::rendezvous::run_rendezvous;
+use self::stored_bootstrap::update_stored_bootstrap;
 use crate::ServerError;
 use crate::context::Context;
 use crate::ledger::{ChainStore, LedgerState, LedgerView, Transaction};
@@ -110,6 +112,8 @@ struct MembershipTask<'a> {
     is_withdrawn: bool,
     /// Those since this server's latest download of a state.
     final_refusals: FinalRefusals,
+    /// The latest epoch in which this server has checked its stored bootstrap list.
+    bootstrap_epoch: Option<u64>,
 }
 
 impl MembershipTask<'_> {
@@ -197,6 +201,18 @@ impl MembershipTask<'_> {
         let mut needed = list_needed_keys(state, self.membership.context.id, self.is_withdrawn);
         needed.extend(self.pending_key);
         self.membership.epoch_keys.erase_other_keys(&needed).await
+    }
+
+    /// Updates the stored bootstrap list once per epoch. A failure is not fatal, since `identity.key` may be read-only.
+    async fn update_bootstrap(&mut self, state: Arc<LedgerState>) {
+        if self.bootstrap_epoch.replace(state.epoch.number) == Some(state.epoch.number) {
+            return;
+        }
+        let environment = &self.membership.context.environment;
+        let task_environment = environment.clone();
+        if let Err(error) = environment.run_blocking(move || update_stored_bootstrap(&task_environment, &state)).await {
+            tracing::warn!(%error, "cannot update the bootstrap list of the identity");
+        }
     }
 
     /// Leaves the mesh if no member can dial this server, and the rounds can do without it.
@@ -379,6 +395,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         failed_test_count: 0,
         is_withdrawn: false,
         final_refusals: FinalRefusals::default(),
+        bootstrap_epoch: None,
     };
     let mut last_connected_time = Instant::now();
     loop {
@@ -397,6 +414,7 @@ pub async fn run_membership(membership: &Membership, bootstrap: Vec<Endpoint>) -
         } else if member.is_some() && membership.context.ledger.is_caught_up() {
             task.renew_epoch_key(state).await?;
             task.erase_unused_keys(state).await?;
+            task.update_bootstrap(state.clone()).await;
             if Instant::now() >= task.next_test_time {
                 task.withdraw_if_unreachable().await;
             }
