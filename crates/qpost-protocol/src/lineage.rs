@@ -88,6 +88,12 @@ impl RestartPermit {
         self.iter_lineages().any(|permitted| permitted == lineage)
     }
 
+    /// Returns whether the order follows an invitation that has `max_earlier_lineage`. The serial shows that if the same
+    /// directory has signed both, and the lineage if the clocks of the invitation and the survey agree.
+    pub fn follows_invitation(&self, max_earlier_lineage: Lineage) -> bool {
+        self.first_lineage.max(u64::from(self.serial) * LINEAGE_STRIDE) > max_earlier_lineage
+    }
+
     /// Returns the first signer set of `lineage`.
     pub fn build_signers(&self, lineage: Lineage, keys: Vec<VerifyingKey>) -> SignerSet {
         SignerSet { position: ChainPosition { generation: lineage, index: 0 }, threshold: self.threshold, keys }

@@ -77,7 +77,8 @@ impl View {
 /// Returns the bound for the client's first epoch, which is in the unverified `proof`. An invitation names no serial number, so no
 /// parameters lower its bound. Only a restart that follows the invitation does.
 fn derive_invitation_bound(identity: &Identity, proof: &EpochProof) -> ThresholdBound {
-    let is_later = |permit: &&RestartPermit| identity.max_earlier_lineage.is_some_and(|max| permit.first_lineage > max);
+    let is_later =
+        |permit: &&RestartPermit| identity.max_earlier_lineage.is_some_and(|max| permit.follows_invitation(max));
     let permit = proof.epoch.as_ref().and_then(|epoch| epoch.ancestry.verify_permit(identity.network)).filter(is_later);
     let threshold = permit.map_or(usize::MAX, |permit| permit.threshold).min(identity.min_threshold);
     ThresholdBound { threshold, serial: u32::MAX }

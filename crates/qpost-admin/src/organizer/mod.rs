@@ -25,7 +25,6 @@ use qpost_protocol::admission::{ClientAdmission, Endpoint, Genesis, Grant, Invit
 use qpost_protocol::chain::{ChainPosition, SignerSet};
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::{NetworkId, Secret, Signable, Signed, SigningKey, VerifyingKey};
-use qpost_protocol::lineage::get_clock_lineage;
 use qpost_protocol::parameters::{
     MIN_SERVERS, Parameters, derive_order_capacity_limit, get_healthy_quorum, get_max_client_capacity, get_threshold,
 };
@@ -167,7 +166,7 @@ impl Organizer {
         lifetime: Duration,
     ) -> Result<Vec<Invitation<ClientId>>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
-        let ids = self.update_registry(|registry| registry.add_clients(clients, expiry))?;
+        let ids = self.update_invited_clients(|registry| registry.add_clients(clients, expiry))?;
         Ok(self.sign_client_invitations(&ids))
     }
 
@@ -218,7 +217,7 @@ impl Organizer {
     pub fn reissue_client(&mut self, id: ClientId, lifetime: Duration) -> Result<Invitation<ClientId>, AdminError> {
         let expiry = self.compute_expiry(lifetime);
         let seed = self.seed.clone();
-        let first_id = self.update_registry(|registry| renew_client(registry, &seed, id, expiry))?;
+        let first_id = self.update_invited_clients(|registry| renew_client(registry, &seed, id, expiry))?;
         Ok(self.sign_client_invitations(&[first_id]).remove(0))
     }
 
@@ -389,9 +388,6 @@ impl Organizer {
     {
         let (network, endpoints) = (self.get_network(), self.registry.list_endpoints());
         let (mut rng, min_threshold) = (self.environment.entropy.create_rng(), self.get_min_threshold());
-        // An old copy of the directory lacks restarts, and a slow clock precedes them.
-        let next_second_millis = self.environment.clock.get_unix_millis().saturating_add(1000);
-        let max_earlier_lineage = self.registry.get_highest_lineage().max(get_clock_lineage(next_second_millis));
         let sign_invitation = |&id: &Id| {
             let invitation_seed = derive_invitation_seed(&self.seed, id, &invitees[id.to_index()]);
             let Invitee { name, expiry_unix_millis, .. } = invitees[id.to_index()].clone();
@@ -404,10 +400,22 @@ impl Organizer {
                 checkpoint: self.registry.membership.get_checkpoint(),
                 bootstrap: self.append_rendezvous_names(sample_bootstrap(&endpoints, &mut rng)),
                 extra_grants: Vec::new(),
-                max_earlier_lineage: Some(max_earlier_lineage),
+                max_earlier_lineage: Some(self.registry.invitation_lineage),
             }
         };
         ids.iter().map(sign_invitation).collect()
+    }
+
+    /// Does the same as [`Self::update_registry`], and records the time of the invitations that are signed next.
+    fn update_invited_clients<T>(
+        &mut self,
+        update: impl FnOnce(&mut Registry) -> Result<T, AdminError>,
+    ) -> Result<T, AdminError> {
+        let lineage = self.registry.derive_invitation_lineage(self.environment.clock.get_unix_millis());
+        self.update_registry(|registry| {
+            registry.invitation_lineage = registry.invitation_lineage.max(lineage);
+            update(registry)
+        })
     }
 
     /// Runs `update` on a copy of the registry, and stores the copy if `update` succeeds.

@@ -8,6 +8,7 @@ use qpost_protocol::announcers::Announcers;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::ids::DenseId;
 use qpost_protocol::keys::VerifyingKey;
+use qpost_protocol::lineage::{LINEAGE_STRIDE, get_clock_lineage};
 use qpost_protocol::parameters::{Parameters, get_threshold};
 use qpost_protocol::rendezvous::Rendezvous;
 use qpost_protocol::revocation::{OnlineRevocation, Target};
@@ -139,9 +140,20 @@ pub struct Registry {
     /// The mailboxes of the signed orders for more. They follow `announcers`.
     #[serde(skip)]
     pub added_mailboxes: BTreeMap<ClientId, ClientAdmission>,
+    /// The highest `max_earlier_lineage` of the signed invitations of clients. It follows `added_mailboxes`.
+    #[serde(skip)]
+    pub invitation_lineage: u64,
 }
 
 impl Registry {
+    /// Returns the `max_earlier_lineage` of an invitation that is signed at `unix_millis`. An old copy of the directory lacks
+    /// restarts, and a slow clock precedes them.
+    pub(super) fn derive_invitation_lineage(&self, unix_millis: u64) -> u64 {
+        let serial = self.parameters.as_ref().map_or(0, |parameters| parameters.serial);
+        let clock_lineage = get_clock_lineage(unix_millis.saturating_add(1000));
+        self.get_highest_lineage().max(u64::from(serial) * LINEAGE_STRIDE).max(clock_lineage)
+    }
+
     /// Returns the highest lineage that was signed or imported.
     pub(super) fn get_highest_lineage(&self) -> u64 {
         self.restart_generation.max(self.membership.get_verifier().get_lineage())

@@ -169,7 +169,9 @@ impl Organizer {
             parameters.start_unix_millis = parameters.derive_start_time(ledger.round.max(served_round), *unix_millis);
             let signed = Parameters { start_unix_millis: parameters.start_unix_millis, ..signed };
             // The serials of restarts are ordered like their lineages, whichever copy of the directory signs them.
-            let min_serial = u32::try_from(first_lineage / LINEAGE_STRIDE).unwrap_or(u32::MAX).min(MAX_CLOCK_SERIAL);
+            // Only an invitation with a later time than the survey raises the serial further, so that it accepts the restart.
+            let min_serial = (first_lineage / LINEAGE_STRIDE).max(registry.invitation_lineage / LINEAGE_STRIDE + 1);
+            let min_serial = u32::try_from(min_serial).unwrap_or(u32::MAX).min(MAX_CLOCK_SERIAL);
             let serial = signed.serial.max(parameters.serial).saturating_add(1).max(min_serial);
             // Only the permit lets the threshold fall, so neither an unused order nor a later one does.
             parameters = Parameters { serial, min_threshold: threshold, threshold_serial: 0, ..parameters };

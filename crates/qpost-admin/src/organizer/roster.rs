@@ -181,7 +181,7 @@ impl Organizer {
         let mut expiring_ids = repeated_ids.clone();
         expiring_ids.retain(|id| self.registry.clients[id.0 as usize].expiry_unix_millis < min_expiry);
         let new_ids = self.sign_unwritten_tokens(SheetKind::Clients, names, |organizer| {
-            organizer.update_registry(|registry| {
+            organizer.update_invited_clients(|registry| {
                 expiring_ids.iter().try_for_each(|&id| renew_client(registry, &seed, id, expiry).map(drop))?;
                 registry.add_clients(&clients, expiry)
             })

@@ -155,12 +155,12 @@ pub(super) fn read_key(
 }
 
 pub(super) fn write_registry(environment: &Environment, registry: &Registry) -> Result<(), AdminError> {
-    let Registry { rendezvous, order_serial, announcers, added_mailboxes, .. } = registry;
+    let Registry { rendezvous, order_serial, announcers, added_mailboxes, invitation_lineage, .. } = registry;
     write_record(
         environment,
         REGISTRY_FILE,
         REGISTRY_VERSION,
-        &(registry, rendezvous, order_serial, announcers, added_mailboxes),
+        &(registry, rendezvous, order_serial, announcers, added_mailboxes, invitation_lineage),
     )
 }
 
@@ -186,11 +186,11 @@ pub(super) fn read_registry(environment: &Environment) -> Result<Registry, Admin
     }
     let migrate_record = |released| {
         let registry @ Registry { order_serial, .. } = migrate_registry(released);
-        (registry, Default::default(), order_serial, None, Default::default())
+        (registry, Default::default(), order_serial, None, Default::default(), 0)
     };
-    let (registry, rendezvous, order_serial, announcers, added_mailboxes) =
+    let (registry, rendezvous, order_serial, announcers, added_mailboxes, invitation_lineage) =
         read_record(environment, REGISTRY_FILE, REGISTRY_VERSION, migrate_record)?;
-    Ok(Registry { rendezvous, order_serial, announcers, added_mailboxes, ..registry })
+    Ok(Registry { rendezvous, order_serial, announcers, added_mailboxes, invitation_lineage, ..registry })
 }
 
 pub(super) fn write_genesis(environment: &Environment, genesis: &Signed<Genesis>) -> Result<(), AdminError> {

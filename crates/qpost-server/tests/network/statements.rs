@@ -296,7 +296,6 @@ fn mail_is_not_addressed_to_mailboxes_that_a_restart_has_discarded() {
 }
 
 #[test]
-#[should_panic(expected = "H487")]
 fn unused_invitation_outlasts_a_restart_although_the_offline_clock_is_ahead() {
     let mut cluster =
         Cluster::start_network(9, 10, ParameterChanges { client_capacity: Some(4), ..Default::default() });
