@@ -169,6 +169,10 @@ pub struct HealthReport {
     pub idle_poll_round_count: u64,
     /// Whether it refuses the latest certified epoch, because a later one lacks its certificate, or a restart has superseded it.
     pub is_certified_epoch_refused: bool,
+    /// Whether the server has lost its consensus log, and the ledger has not recorded that yet.
+    pub has_provisional_votes: bool,
+    /// How many of the connected signers with their keys may fail before the others certify no statement.
+    pub spare_signer_count: Option<usize>,
     /// The round from which `commits` is complete, or `None` if the server has not caught up yet.
     pub first_observed_round: Option<Round>,
     /// The commits of the last [`HISTORY_ROUNDS`] rounds, in ascending order.

@@ -22,6 +22,8 @@ const CHURN_DIVISOR: usize = 50;
 pub(crate) const STOP_DETECTION_ROUNDS: u64 = 25;
 const MAX_NAMED_CLIENTS: usize = 10;
 const EXPIRY_WARNING_DAYS: u64 = 14;
+const REPAIR_ACTION: &str = "keep the servers running until they have repaired their rows, and replace none meanwhile; if the \
+                             missing rows do not decrease although no absent server can return, see `qpost network restart`";
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
 /// How urgent an alert is.
@@ -168,7 +170,7 @@ pub(super) fn find_client_outage(totals: &NetworkTotals) -> Option<(String, &'st
             action,
         ))
     } else if totals.lacks_row_holders {
-        Some(("too few servers hold the recent dropbox rows, so clients read nothing".into(), action))
+        Some(("too few servers hold the recent dropbox rows, so clients may read nothing".into(), REPAIR_ACTION))
     } else {
         let round_count = totals.idle_poll_round_count;
         (round_count > STALLED_ROUNDS).then(|| (format!("no poll has been answered for {round_count} rounds"), action))
@@ -193,6 +195,11 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let live_count = health.count_available_servers(totals);
     let mut alerts = Vec::new();
     match health.spare_count {
+        None if live_count >= quorum => alerts.push((
+            Severity::Critical,
+            format!("{live_count} servers are live, but too few of them have their consensus logs or signer keys"),
+            "ask the volunteers to start the absent servers; if those do not suffice, see `qpost network restart`",
+        )),
         None if !health.is_outage() => alerts.push((
             Severity::Critical,
             format!(
@@ -247,8 +254,7 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     }
     if totals.lacks_complete_servers && !totals.lacks_row_holders {
         let condition = "too few servers hold all dropbox rows, so older mail may be unreadable";
-        let action = "keep the servers running until they have repaired their rows, and replace none meanwhile";
-        alerts.push((Severity::Warning, condition.into(), action));
+        alerts.push((Severity::Warning, condition.into(), REPAIR_ACTION));
     }
     let action = "raise --storage-budget-bytes with `qpost network set-parameters`";
     match totals.required_budget_percent {

@@ -247,10 +247,15 @@ impl NetworkHealth {
                 && first_round.is_some_and(|round| totals.last_committed_round > Some(round));
             let available_count = health.count_available_servers(totals);
             let repairing_count = health.count_servers(|state| matches!(state, ServerState::Repairing(_)));
-            health.spare_count = available_count.checked_sub(totals.quorum);
+            // A block needs the votes of a majority that has its consensus logs.
+            let provisional_count = reports.iter().filter(|report| report.has_provisional_votes).count();
+            let log_spare_count = available_count.checked_sub(provisional_count + totals.member_count / 2 + 1);
+            let signer_spare_count = find_median(reports.iter().map(|report| report.spare_signer_count)).flatten();
+            let disk_spare_count = log_spare_count.min(signer_spare_count);
+            health.spare_count = available_count.checked_sub(totals.quorum).min(disk_spare_count);
             health.reading_spare_count =
                 available_count.saturating_sub(repairing_count).checked_sub(totals.reply_quorum);
-            health.ledger_spare_count = available_count.checked_sub(totals.ledger_quorum);
+            health.ledger_spare_count = available_count.checked_sub(totals.ledger_quorum).min(disk_spare_count);
         }
         history.merge_health(&mut health);
         health.alerts = list_alerts(&health, expiry_unix_millis);

@@ -106,7 +106,13 @@ impl Membership {
         if statement.is_some_and(|statement| Some(statement.height) < known_height) {
             return Ok(false);
         }
-        let bound = self.get_epoch().map(ThresholdBound::from_epoch).unwrap_or_default();
+        let mut bound = self.get_epoch().map(ThresholdBound::from_epoch).unwrap_or_default();
+        // A later restart ends the known lineage, whatever orders that has applied since. Its permit sets the bound.
+        let ancestry = proof.epoch.as_ref().map(|epoch| &epoch.ancestry);
+        let later = ancestry.filter(|new| self.get_epoch().is_some_and(|known| new.lineage > known.ancestry.lineage));
+        if let Some(permit) = later.and_then(|ancestry| ancestry.verify_permit(network)) {
+            bound = ThresholdBound { threshold: permit.threshold, serial: permit.serial };
+        }
         let verifier = self.verifier.follow_proof(network, &proof, bound)?;
         let old_progress = self.get_progress();
         let mut next_position = self.verifier.get_next_position();

@@ -185,6 +185,7 @@ fn create_report() -> HealthReport {
         storage_budget_bytes: 100,
         retention_rounds: 43_200,
         required_budget_percent: 10,
+        spare_signer_count: Some(usize::MAX),
         first_observed_round: Some(40),
         commits: (40..CURRENT_ROUND - 1).filter(|&round| round != 44).map(create_commit).collect(),
         ..Default::default()

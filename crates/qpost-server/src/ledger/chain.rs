@@ -184,16 +184,21 @@ impl LedgerState {
         self.chain.signer_ids.intersection(&self.get_member_set()).iter().filter(has_key).collect()
     }
 
+    /// Returns how many usable signers of `servers` may fail before the others certify nothing, or `None` if they are too few.
+    pub fn count_spare_signers(&self, servers: &ServerSet) -> Option<usize> {
+        let (chain, signers) = (&self.chain, self.get_usable_signers().intersection(servers));
+        let half_weight_count = signers.intersection(&chain.get_half_weight_signers()).len();
+        let weight = chain.get_max_weight() * signers.len() - half_weight_count;
+        Some(weight.checked_sub(chain.get_signers().get_quorum())? / chain.get_max_weight())
+    }
+
     /// Returns whether a certificate would not survive the failures that consensus survives, now or after the removal of the
     /// absent members.
     fn is_signer_set_fragile(&self) -> bool {
-        let (chain, members, max_weight) = (&self.chain, self.get_member_set(), self.chain.get_max_weight());
-        let (usable, half_weight) = (self.get_usable_signers(), chain.get_half_weight_signers());
-        [members.difference(&self.get_absent_members()), members].iter().any(|servers| {
-            let signers = usable.intersection(servers);
-            max_weight * signers.len() - signers.intersection(&half_weight).len()
-                < chain.get_signers().get_quorum() + max_weight * count_tolerated_failures(servers.len())
-        })
+        let members = self.get_member_set();
+        [members.difference(&self.get_absent_members()), members]
+            .iter()
+            .any(|servers| self.count_spare_signers(servers) < Some(count_tolerated_failures(servers.len())))
     }
 
     /// Returns whether the member `id` has no key of the signer set, and further losses endanger that set until its handover.

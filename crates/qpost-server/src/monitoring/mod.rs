@@ -18,6 +18,7 @@ use qpost_protocol::query::HealthReport;
 use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
 use self::probe::{Contacts, run_probes};
+use self::status::has_provisional_votes;
 pub use self::status::{build_status, report_status, run_status_reports};
 pub use self::survey::{ProvenState, fetch_proven_state};
 use crate::attempt::AttemptHistory;
@@ -100,6 +101,8 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         retention_rounds: state.estimate_retention_rounds(),
         required_budget_percent: state.estimate_required_budget_percent(),
         missing_row_count: monitoring.dropbox.count_missing_rows(Code::from_lanes(lanes), state.rows.start..end_row),
+        has_provisional_votes: has_provisional_votes(&monitoring.context, state),
+        spare_signer_count: state.count_spare_signers(&connected),
         first_observed_round,
         commits,
         admissions_digest: state.build_admission_list().compute_digest(),

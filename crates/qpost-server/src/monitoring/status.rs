@@ -32,11 +32,16 @@ pub fn report_status(monitoring: &Monitoring) {
     monitoring.context.observer.observe_status(&build_status(monitoring));
 }
 
+/// Returns whether this server is a member, and `state` has another incarnation of it.
+pub(super) fn has_provisional_votes(context: &Context, state: &LedgerState) -> bool {
+    state.members.contains_key(&context.id)
+        && state.get_recorded_incarnation(context.id) != context.ledger.get_own_incarnation()
+}
+
 /// Returns the reason why the incarnation of this member stays unrecorded, once the ledger has stalled.
 fn describe_provisional_votes(context: &Context, state: &LedgerState) -> Option<String> {
     let is_waiting = context.ledger.is_caught_up()
-        && state.members.contains_key(&context.id)
-        && state.get_recorded_incarnation(context.id) != context.ledger.get_own_incarnation()
+        && has_provisional_votes(context, state)
         && context.get_round().saturating_sub(state.round) > ANNOUNCEMENT_ROUNDS;
     is_waiting.then(|| {
         format!(

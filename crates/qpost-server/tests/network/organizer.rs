@@ -225,7 +225,6 @@ fn repeated_surveys_find_all_running_servers() {
 }
 
 #[test]
-#[should_panic(expected = "W511")]
 fn monitor_counts_no_spare_server_of_a_ledger_that_needs_a_restart() {
     let mut cluster = Cluster::start_network(16, 10, ParameterChanges::default());
     (0..6).for_each(|server| cluster.wipe_server(server));
@@ -234,6 +233,46 @@ fn monitor_counts_no_spare_server_of_a_ledger_that_needs_a_restart() {
     let health = query_health(&mut cluster, credential, None).unwrap();
     assert_eq!(health.is_delivering, Some(false));
     assert_eq!(health.ledger_spare_count.unwrap_or(0), 0, "W511: servers without their consensus logs count");
+}
+
+#[test]
+fn monitor_counts_no_spare_server_while_too_few_signers_or_voters_have_their_disks() {
+    for (wiped_count, expected) in [(2, Some(3)), (4, None), (6, None)] {
+        let mut cluster = Cluster::start_network(16, 10, ParameterChanges::default());
+        let members = query_members(&mut cluster);
+        cluster.network.organizer.import_membership(members).unwrap();
+        (0..wiped_count).for_each(|server| cluster.wipe_server(server));
+        cluster.run_rounds(15);
+        let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+        let health = query_health(&mut cluster, credential, None).unwrap();
+        assert_eq!([health.spare_count, health.ledger_spare_count], [expected; 2], "wiped_count is {wiped_count}");
+        let has_alert = health.alerts.iter().any(|alert| alert.condition.contains("consensus logs or signer keys"));
+        assert_eq!(has_alert, expected.is_none(), "alerts is {:?}", health.alerts);
+    }
+}
+
+#[test]
+fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
+    let mut cluster = Cluster::start_network(19, 10, ParameterChanges::default());
+    for index in 0..5 {
+        let grant = cluster.network.organizer.invite_operators(&[(format!("operator{index}"), 1)]).unwrap().remove(0);
+        let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
+        cluster.wait_until_serving(server, 15);
+    }
+    cluster.crash_servers(5..15);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
+    (10..14).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(10);
+    assert_eq!(cluster.get_status(0).member_count, 5);
+    cluster.restart_server(14);
+    (10..15).for_each(|server| cluster.wait_until_serving(server, 15));
+    assert_eq!((cluster.get_status(0).member_count, cluster.get_status(0).threshold), (10, 2));
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(10);
 }
 
 /// The organizer restarts servers 0 to 4, and then reaches only the others, which still run.
@@ -277,7 +316,6 @@ fn revocation_that_only_a_lost_part_has_confirmed_is_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "H516")]
 fn order_for_the_threshold_reaches_a_restart_whose_parameters_a_lost_part_has_superseded() {
     let mut cluster = split_network(18);
     let changes = ParameterChanges { client_capacity: Some(10), ..Default::default() };

@@ -6,14 +6,18 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
+use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
+use qpost_protocol::code::Code;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchContext, FetchWidth};
 use qpost_protocol::reply::PollFormat;
-use qpost_runtime::Disk;
+use qpost_protocol::window::RECENT_CHUNKS;
+use qpost_runtime::{Disk, Environment};
 use qpost_server::Observer;
 
-use crate::cluster::{Cluster, ClusterOptions};
+use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::restart::{query_health, sign_restart};
 
 /// The promised rounds after a fault within which new mail is read.
 const RESUMPTION_ROUNDS: u32 = 6;
@@ -95,4 +99,62 @@ fn old_and_new_mail_is_read_after_30_percent_of_a_grown_network_return() {
     assert!(lacks_rows(&cluster, 0..6));
     assert!(headers.lock().iter().all(|&(omits_rows, _)| !omits_rows), "headers is {headers:?}");
     assert_limits_end(&mut cluster, 0..6);
+}
+
+/// Deletes `row` on every server, so that none can repair it.
+fn destroy_row(cluster: &mut Cluster, row: u64) {
+    let (code, server_count) = (Code::from_lanes(cluster.get_status(0).code_lanes), cluster.servers.len());
+    cluster.crash_servers(0..server_count);
+    for server in 0..server_count {
+        let environment = Environment::from_disk(Arc::new(cluster.simulation.get_disk(cluster.servers[server].host)));
+        let store = Dropbox::open(&environment, 12).unwrap().open_code(code);
+        let later_rows = store.read_rows(row + 1..store.find_missing_rows(row..u64::MAX >> 16)[0].start).unwrap();
+        store.remove_rows_from(row).unwrap();
+        store.write_rows(row + 1, &later_rows).unwrap();
+        drop(store);
+        cluster.restart_server(server);
+    }
+}
+
+/// Client 1 returns, and has one delivered text before a destroyed row and one after it. The sender of the first stays offline.
+fn return_after_a_destroyed_row() -> Cluster {
+    let options = ClusterOptions { client_count: 3, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, 10, ParameterChanges::default(), options);
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(5);
+    cluster.stop_client(0);
+    let lost_row = cluster.get_status(0).retained_row_count;
+    cluster.run_rounds(5);
+    destroy_row(&mut cluster, lost_row);
+    cluster.wait_for_status(0, 100, |status| status.retained_row_count > lost_row + RECENT_CHUNKS);
+    assert_eq!(cluster.get_status(0).missing_row_count, 1);
+    cluster.start_client(1);
+    cluster.send_text(2, 1);
+    cluster.run_rounds(30);
+    assert!(cluster.clients[1].1.lock().read_texts.contains(&"text 1".to_owned()), "the later text is unread");
+    cluster
+}
+
+fn count_read_texts(cluster: &Cluster) -> usize {
+    cluster.clients[1].1.lock().read_texts.len()
+}
+
+#[test]
+#[should_panic(expected = "L680")]
+fn mail_before_a_row_that_no_server_has_is_read() {
+    assert_eq!(count_read_texts(&return_after_a_destroyed_row()), 2, "L680: the earlier text is unread");
+}
+
+#[test]
+fn restart_that_the_monitor_advises_makes_the_mail_before_a_destroyed_row_readable() {
+    let mut cluster = return_after_a_destroyed_row();
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    let alerts = query_health(&mut cluster, credential, None).unwrap().alerts;
+    let alert = alerts.iter().find(|alert| alert.condition.contains("dropbox rows"));
+    assert!(alert.is_some_and(|alert| alert.action.contains("qpost network restart")), "alerts is {alerts:?}");
+    let (order, _) = sign_restart(&mut cluster, None).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.run_rounds(15);
+    assert_eq!(count_read_texts(&cluster), 2);
 }
