@@ -392,8 +392,12 @@ mod tests {
 
     #[test]
     fn reference_upload_is_below_25_kilobytes_and_its_shares_below_52() {
-        let Submission { upload, shares, .. } = Submission::new(500);
+        let Submission { fixture: Fixture { mut epoch, keys, mut rng }, cell, upload, shares, .. } =
+            Submission::new(500);
         assert!(encode(&upload).len() < 24_200);
+        // Only the fewer lanes, with which a submission survives any crash of 30%, have enlarged it.
+        assert_eq!(std::mem::replace(&mut epoch.input_lanes, 108), 101);
+        assert!(encode(&split_submission(&epoch, ID, &keys, &cell, &mut rng)).len() < 23_000);
         assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 51_800);
     }
 

@@ -104,3 +104,18 @@ fn epochs_after_the_activation_have_the_input_lanes_that_survive_any_crash() {
         assert_eq!((state.epoch.number, state.epoch.input_lanes), (1, expected));
     }
 }
+
+/// Stored blocks replay under those rules, and every network starts with them.
+#[test]
+fn ledger_tests_pass_under_the_rules_of_protocol_version_4() {
+    // These test the rules of version 5.
+    let skipped = ["::activation::", "growth_by_a_seventh", "growth_by_up_to_15_percent"];
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["ledger::", "--test-threads=2"])
+        .args(skipped.iter().flat_map(|name| ["--skip", name]))
+        .env(EARLIER_RULES_VARIABLE, "1")
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("ledger::tests::rules::"), "{report}");
+}

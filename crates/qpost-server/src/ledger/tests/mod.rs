@@ -48,6 +48,8 @@ const ORGANIZER: u16 = u16::MAX;
 const ACTIVATOR: u16 = u16::MAX - 1;
 /// The distance between two lineages.
 const LINEAGE_STEP: u64 = 1 << 40;
+/// The environment variable with which the fixtures have the rules of protocol version 4.
+const EARLIER_RULES_VARIABLE: &str = "QPOST_TEST_RULES_V4";
 
 fn get_key(id: u16) -> SigningKey {
     SigningKey::from_seed(&Secret::from_bytes(hash_value("test key", &id)))
@@ -94,6 +96,9 @@ pub fn create_genesis_state(server_count: u16) -> LedgerState {
 
 fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> LedgerState {
     let mut state = LedgerState::from_genesis(get_network(), &create_genesis(server_count, parameters));
+    if std::env::var_os(EARLIER_RULES_VARIABLE).is_some() {
+        return state;
+    }
     // With the lanes of the earlier rules, the first epoch would tolerate fewer departures.
     Arc::make_mut(&mut state.epoch).input_lanes = get_input_lanes(server_count.into(), state.threshold);
     LedgerState { rules: Rules::V5, ..state }
