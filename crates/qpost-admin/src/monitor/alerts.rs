@@ -170,7 +170,7 @@ pub(super) fn find_client_outage(totals: &NetworkTotals) -> Option<(String, &'st
             action,
         ))
     } else if totals.lacks_row_holders {
-        Some(("too few servers hold the recent dropbox rows, so clients may read nothing".into(), REPAIR_ACTION))
+        Some(("too few servers hold the recent dropbox rows, so clients read nothing".into(), REPAIR_ACTION))
     } else {
         let round_count = totals.idle_poll_round_count;
         (round_count > STALLED_ROUNDS).then(|| (format!("no poll has been answered for {round_count} rounds"), action))
@@ -195,11 +195,8 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     let live_count = health.count_available_servers(totals);
     let mut alerts = Vec::new();
     match health.spare_count {
-        None if live_count >= quorum => alerts.push((
-            Severity::Critical,
-            format!("{live_count} servers are live, but too few of them have their consensus logs or signer keys"),
-            "ask the volunteers to start the absent servers; if those do not suffice, see `qpost network restart`",
-        )),
+        // Its alert follows that of the outage which it causes.
+        None if live_count >= quorum => {}
         None if !health.is_outage() => alerts.push((
             Severity::Critical,
             format!(
@@ -251,6 +248,13 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     } else if abort_count > ABORT_WINDOW_ROUNDS / 10 {
         let condition = format!("{abort_count} of the last {} rounds aborted", recent_rounds.len());
         alerts.push((Severity::Warning, condition, action));
+    }
+    if health.spare_count.is_none() && live_count >= quorum {
+        alerts.push((
+            Severity::Critical,
+            format!("{live_count} servers are live, but too few of them have their consensus logs or signer keys"),
+            "ask the volunteers to start the absent servers; if those do not suffice, see `qpost network restart`",
+        ));
     }
     if totals.lacks_complete_servers && !totals.lacks_row_holders {
         let condition = "too few servers hold all dropbox rows, so older mail may be unreadable";

@@ -14,6 +14,7 @@ use qpost_protocol::Round;
 use qpost_protocol::code::Code;
 use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::query::HealthReport;
+use qpost_protocol::window::RECENT_CHUNKS;
 
 use self::history::{CommitHistory, record_commits};
 pub use self::probe::{ContactSummary, probe_bootstrap};
@@ -26,9 +27,6 @@ use crate::context::Context;
 use crate::entry::find_accepting_epoch;
 use crate::ledger::LedgerState;
 use crate::membership::EpochKeys;
-
-/// The newest rows, which every window includes.
-const RECENT_ROWS: u64 = 4096;
 
 /// The measurements of one run of the server's tasks.
 pub struct Monitoring {
@@ -78,7 +76,9 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let (first_observed_round, commits) = monitoring.history.lock().list_commits();
     let end_row =
         state.rows.end.saturating_sub(state.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count()));
-    let recent_rows = state.rows.start.max(end_row.saturating_sub(RECENT_ROWS)).min(end_row)..end_row;
+    // Every window includes these.
+    let recent_count = RECENT_CHUNKS * state.epoch.code_lanes as u64;
+    let recent_rows = state.rows.start.max(end_row.saturating_sub(recent_count)).min(end_row)..end_row;
     // Every server lacks the rows of the latest commit for a moment.
     let lanes = state.codes.polled_lanes;
     let connected = monitoring.context.mesh.get_connected();

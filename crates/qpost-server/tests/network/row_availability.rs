@@ -79,6 +79,21 @@ fn new_mail_is_read_after_a_long_turn_before_the_missed_rows_are_repaired() {
     assert_limits_end(&mut cluster, 0..3);
 }
 
+#[test]
+fn monitor_reports_delivery_and_warns_of_older_mail_after_a_long_turn() {
+    let mut cluster = start_cluster(10, 1500);
+    cluster.crash_servers(0..3);
+    exchange_texts(&mut cluster, RESUMPTION_ROUNDS);
+    cluster.crash_servers(3..6);
+    restart_without_rows(&mut cluster, 0..3);
+    exchange_texts(&mut cluster, RESUMPTION_ROUNDS);
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    let health = query_health(&mut cluster, credential, None).unwrap();
+    assert!(lacks_rows(&cluster, 0..3));
+    let has_warning = health.alerts.iter().any(|alert| alert.condition.contains("older mail"));
+    assert!(health.is_delivering == Some(true) && has_warning, "alerts is {:?}", health.alerts);
+}
+
 /// The twentieth server raises the reply quorum of half rows to 15, and 14 servers hold the old rows.
 #[test]
 fn old_and_new_mail_is_read_after_30_percent_of_a_grown_network_return() {
