@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use qpost_protocol::code::Code;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeKey, Signable};
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{get_crash_tolerance, get_dealer_quorum};
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// A member's statement about its dropbox. It also answers a probe during a stall.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +160,21 @@ impl LedgerState {
     /// Returns the holders of the latest commit that may still fail after a change of the membership.
     pub(super) fn get_commit_margin(&self) -> usize {
         self.committed.as_ref().map_or(0, |committed| committed.participants.len() / 5)
+    }
+
+    /// Returns whether a join that leads to `member_count` members and `threshold` waits until a commit has given earlier
+    /// newcomers the mailboxes. Those have the lanes of a lower t, and their holders must survive a crash of 30% of the members.
+    pub(super) fn must_await_commit(&self, member_count: usize, threshold: usize) -> bool {
+        let present = self.get_present_members();
+        let has_newcomers =
+            self.committed.as_ref().is_some_and(|committed| !present.is_subset(&committed.participants));
+        let absent_count = member_count.saturating_sub(present.len() + 1);
+        let crash_count = get_crash_tolerance(member_count).saturating_sub(absent_count);
+        self.rules >= Rules::V5
+            && has_newcomers
+            && threshold > self.commits.threshold
+            && !self.is_stalled(self.round)
+            && self.count_spare_commit_holders(&present, threshold) < Some(crash_count)
     }
 
     /// Returns the members that have reported the loss of their keys of the current epoch.

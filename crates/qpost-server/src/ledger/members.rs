@@ -197,7 +197,10 @@ impl LedgerState {
         let replaced = self.select_replaced_member(server);
         let operator_count = self.count_operator_members(server, replaced);
         require_condition(operator_count < self.derive_join_threshold(replaced), Refusal::OperatorLimit)?;
-        self.check_join_threshold(server)
+        self.check_join_threshold(server)?;
+        let member_count = self.members.len() + usize::from(replaced.is_none());
+        let must_wait = self.must_await_commit(member_count, self.derive_join_threshold(replaced));
+        require_condition(!must_wait, Refusal::ThresholdDelayed)
     }
 
     /// Checks that the stored mail allows the threshold that follows the join of `server`.

@@ -8,7 +8,8 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::epochs::EPOCH_OVERLAP_ROUNDS;
-use super::state::LedgerState;
+use super::members::Member;
+use super::state::{LedgerState, Rules};
 
 /// The rounds after the latest committed one at which the first probe starts.
 const STALL_ROUNDS: Round = 4;
@@ -109,12 +110,14 @@ impl LedgerState {
     }
 
     /// Removes the members that an order for the `new` parameters gives up. One that sets `min_threshold` without raising t
-    /// accepts that the network has shrunk, so it resets the floor. A silent member that has signed during the stall stays.
+    /// accepts that the network has shrunk, so it resets the floor. An absent member that has signed during the stall stays.
     pub(super) fn remove_vanished_members(&mut self, new: &Parameters) {
         if new.threshold_serial <= self.get_parameters().serial || new.min_threshold > self.threshold {
             return;
         }
-        let is_vanished = |id| self.members[&id].is_silent() && !self.has_answered(id, self.get_committed_round());
+        let is_absent =
+            |member: &Member| if self.rules >= Rules::V5 { !member.is_active() } else { member.is_silent() };
+        let is_vanished = |id| is_absent(&self.members[&id]) && !self.has_answered(id, self.get_committed_round());
         let vanished: ServerSet = self.members.keys().copied().filter(|&id| is_vanished(id)).collect();
         self.remove_members(|id, _| vanished.contains(id));
         self.remove_unresponsive_members(new);

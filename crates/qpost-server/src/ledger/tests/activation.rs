@@ -119,3 +119,31 @@ fn ledger_tests_pass_under_the_rules_of_protocol_version_4() {
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && report.contains("ledger::tests::rules::"), "{report}");
 }
+
+#[test]
+fn order_for_the_threshold_removes_the_members_that_have_missed_one_commit() {
+    for (rules, expected) in [(Rules::V4, (16, 3)), (Rules::V5, (12, 2))] {
+        let mut state = LedgerState { rules, ..create_genesis_state(16) };
+        state.run_rounds(2, &create_set(0..16));
+        state.run_rounds(1, &create_set(0..12));
+        state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(2))))).unwrap();
+        assert_eq!((state.members.len(), state.threshold), expected);
+    }
+}
+
+/// The mailboxes have degree 6, so a dealer quorum is 10 under t = 3. Of 17 members, 5 may crash.
+#[test]
+fn join_waits_for_a_commit_if_the_holders_of_the_mailboxes_would_not_survive_a_crash_of_30_percent() {
+    for (rules, expected) in [(Rules::V4, Ok(())), (Rules::V5, Err(Refusal::ThresholdDelayed.into()))] {
+        let mut state = LedgerState { rules, ..create_genesis_state(14) };
+        state.run_rounds(3, &create_set(0..14));
+        state.report_rows(0..14);
+        let mut block = state.create_action_block(&create_set(0..14));
+        block.action.iter_mut().for_each(|action| action.result.mailbox_layout.degree = 6);
+        state = state.apply_block(&block).unwrap();
+        (14..16).for_each(|id| state.try_join(id).unwrap());
+        assert_eq!(state.clone().try_join(16), expected);
+        state.run_rounds(1, &create_set(0..16));
+        assert_eq!(state.try_join(16), Ok(()));
+    }
+}
