@@ -395,10 +395,13 @@ mod tests {
         let Submission { fixture: Fixture { mut epoch, keys, mut rng }, cell, upload, shares, .. } =
             Submission::new(500);
         assert!(encode(&upload).len() < 24_200);
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 51_800);
         // Only the fewer lanes, with which a submission survives any crash of 30%, have enlarged it.
         assert_eq!(std::mem::replace(&mut epoch.input_lanes, 108), 101);
-        assert!(encode(&split_submission(&epoch, ID, &keys, &cell, &mut rng)).len() < 23_000);
-        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 51_800);
+        let upload = split_submission(&epoch, ID, &keys, &cell, &mut rng);
+        assert!(encode(&upload).len() < 23_000);
+        let shares = upload.encode_shares(&epoch, ID, &Vec::from_iter((0..15).map(ServerId)));
+        assert!(shares.iter().map(|share| encode(share).len()).sum::<usize>() < 49_000);
     }
 
     #[test]

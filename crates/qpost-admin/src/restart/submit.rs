@@ -212,7 +212,7 @@ impl Submission<'_> {
         founders: Vec<ServerId>,
         fence_lineage: Lineage,
     ) -> Result<StartCertificate, AdminError> {
-        const CONSEQUENCE: &str = "the order has had no effect";
+        const CONSEQUENCE: &str = "the order has had no effect, apart from a short pause of the rounds";
         let (RestartFile { permit, order, activation_seed, .. }, pause_start) = (self.file, Instant::now());
         let responses = self.ask_founders(founders, |this, id| RestartRequest::Pause(this.keys[&id])).await;
         let reports = BTreeMap::from_iter(responses.into_iter().filter_map(|(id, response)| match response {

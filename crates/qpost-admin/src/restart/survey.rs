@@ -250,11 +250,11 @@ pub async fn survey_lineage(
     let online_orders = read_logged_orders(environment, request.network)?;
     asked.extend(endpoints.iter().map(get_key));
     loop {
+        // The known servers may all be former members with an old state, so their answers do not make the names redundant.
+        let mut discovered = discover_servers(environment, request, std::mem::take(&mut names)).await;
+        discovered.retain(|endpoint| asked.insert(get_key(endpoint)));
+        endpoints.extend(discovered);
         findings.reports.extend(request_reports(environment, request, endpoints).await);
-        if findings.reports.len() < MIN_SURVIVORS {
-            let discovered = discover_servers(environment, request, std::mem::take(&mut names)).await;
-            findings.reports.extend(request_reports(environment, request, discovered).await);
-        }
         update_candidates(environment, &mut findings).await?;
         let ledgers = Vec::from_iter(findings.candidates.values().map(|candidate| &candidate.summary));
         endpoints = Vec::from_iter(ledgers.iter().flat_map(|ledger| {

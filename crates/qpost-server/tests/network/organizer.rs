@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
-use qpost_admin::restart::survey_network;
+use qpost_admin::restart::{survey_lineage, survey_network};
 use qpost_admin::{OrderFile, Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
@@ -326,4 +326,26 @@ fn order_for_the_threshold_reaches_a_restart_whose_parameters_a_lost_part_has_su
     let order = cluster.network.organizer.set_parameters(&changes).unwrap();
     let result = cluster.submit_order(order);
     assert!(result.is_ok(), "H516: {result:?}");
+}
+
+#[test]
+fn restart_of_a_selected_minority_keeps_the_rows_from_before_the_split() {
+    let mut cluster = split_network(20);
+    cluster.run_rounds(3);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(0, 10);
+    cluster.run_rounds(10);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let lineage = cluster.network.organizer.get_registry().restart_generation;
+    let run_survey = move |environment| async move { survey_lineage(&environment, &request, Some(lineage)).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap();
+    let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
+    assert_eq!(
+        (plan.survivors.len(), plan.count_lost_rows(&survey.ledger)),
+        (16, 0),
+        "plan is {plan:?}, {:?}",
+        survey.ledger.code_lanes
+    );
 }

@@ -121,6 +121,28 @@ fn survey_finds_the_network_although_no_known_address_has_a_server() {
     assert_eq!(survey.holdings.len(), 10);
 }
 
+/// Servers 0 to 4 have an old state, and of the others only a later member is reachable.
+#[test]
+fn survey_uses_the_names_although_five_outdated_servers_answer() {
+    let cluster = &mut Cluster::start_network(22, 17, ParameterChanges::default());
+    sign_names(cluster, &["meet"]);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    cluster.crash_servers(0..5);
+    let newcomer = cluster.add_server();
+    cluster.wait_until_serving(newcomer, 10);
+    point_alias(cluster, "meet", newcomer..newcomer + 1);
+    cluster.run_rounds(5);
+    let expected_height = cluster.get_status(newcomer).ledger_height;
+    cluster.crash_servers(5..17);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(1);
+    let run_survey = |environment| async move { survey_network(&environment, &request).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap();
+    assert!(survey.ledger.id.height >= expected_height, "the base has height {}", survey.ledger.id.height);
+}
+
 #[test]
 fn survey_finds_a_network_whose_stall_has_outlasted_its_certificate() {
     let cluster = &mut Cluster::start_network(21, 10, ParameterChanges { epoch_rounds: Some(5), ..Default::default() });

@@ -346,3 +346,51 @@ fn member_without_its_signer_key_is_needed_until_the_handover_is_certified() {
     ))]);
     assert_eq!(list_needed(&state), ServerSet::default());
 }
+
+/// Returns the state of 0.4.0 after the first `early_count` servers have given notice, and the others have run for
+/// `round_count` rounds.
+fn stop_for_upgrade(server_count: u16, early_count: u16, round_count: usize) -> LedgerState {
+    let genesis = create_genesis(server_count, create_parameters(server_count));
+    let (mut state, running) =
+        (LedgerState::from_genesis(get_network(), &genesis), create_set(early_count..server_count));
+    state.run_rounds(1, &create_set(0..server_count));
+    (0..early_count).for_each(|id| _ = state.try_leave(id));
+    for _ in 0..round_count {
+        state.run_rounds(1, &running);
+        let unannounced = running.iter().filter(|id| !state.chain.announcements.contains_key(id)).collect();
+        state.announce_chain_keys(&unannounced, &ServerSet::default());
+        if state.chain.pending.is_some() {
+            let certificate = state.sign_pending_statement_by(&running);
+            state.try_transaction(Transaction::CertifyStatement(Box::new(certificate))).unwrap();
+        }
+    }
+    state
+}
+
+#[test]
+fn any_70_percent_that_upgrade_from_0_4_0_decide_and_certify_however_early_they_stop() {
+    for server_count in [10, 14, 20, 33, 50] {
+        let upgraded = create_set(0..server_count - 3 * server_count / 10);
+        for (early_count, round_count) in (0..=3 * server_count / 10).flat_map(|count| [(count, 0), (count, 9)]) {
+            let state = stop_for_upgrade(server_count, early_count, round_count);
+            let voter_count = state.get_member_set().intersection(&upgraded).len();
+            assert!(
+                3 * voter_count > 2 * state.members.len() && state.has_signer_quorum(&upgraded),
+                "server_count is {server_count}, early_count is {early_count}, and round_count is {round_count}"
+            );
+        }
+    }
+}
+
+/// A client that accepted the weight of the 34 upgraded servers would accept that of the 16 others and t Byzantine ones.
+#[test]
+fn no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds() {
+    let state = stop_for_upgrade(50, 12, 9);
+    let compute_weight = |ids: Range<u16>| {
+        let keys =
+            BTreeSet::from_iter(state.chain.iter_signers().filter(|(id, _)| ids.contains(&id.0)).map(|(_, key)| key));
+        state.chain.get_signers().keys.iter().filter(|key| keys.contains(key)).count()
+    };
+    assert_eq!((state.threshold, state.chain.get_signers().get_quorum()), (10, 53));
+    assert_eq!((compute_weight(0..34), compute_weight(24..50)), (52, 52));
+}

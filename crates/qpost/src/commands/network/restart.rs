@@ -177,7 +177,11 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
             ledger.round
         ));
     }
-    lines.extend(organizer.list_setting_orders().iter().map(|order| format!("Includes {}.", describe_order(order))));
+    for order in organizer.list_setting_orders() {
+        let condition =
+            if let Order::AddMailbox(_) = order { "" } else { " A later list of the survivors takes precedence." };
+        lines.push(format!("Includes {}.{condition}", describe_order(&order)));
+    }
     if plan.is_reencoding_needed {
         lines.push(
             "warning: messages can be read again only as the survivors re-encode the dropbox, newest first".into(),
