@@ -260,6 +260,25 @@ impl Submission<'_> {
         Ok(StartCertificate::activate_start(self.network, activation, start, &order.founder_keys, signatures))
     }
 
+    /// Sends the `fence` of an earlier restart to the founders whose `lineages` are lower. While their ledger commits, it voids
+    /// the founder keys of every survey. Fails with `error` and the next step if any has accepted it.
+    async fn fence_superseded_founders(
+        &mut self,
+        lineages: &BTreeMap<ServerId, Lineage>,
+        fence: StartCertificate,
+        error: &AdminError,
+    ) -> Result<(), AdminError> {
+        let superseded = lineages.iter().filter(|&(_, &lineage)| lineage < fence.start.lineage).map(|(&id, _)| id);
+        let create_request = |_: &Self, _| RestartRequest::Activate(Box::new(fence.clone()));
+        match self.ask_founders(superseded.collect(), create_request).await.len() {
+            0 => Ok(()),
+            count => Err(AdminError::Unavailable(format!(
+                "{error}; {count} servers that an earlier restart has superseded now know of it and have stopped, so \
+                 repeat the restart with a new survey"
+            ))),
+        }
+    }
+
     /// Sends `certificate` to `founders` until over two thirds of all have installed its lineage.
     async fn distribute_certificate(
         &mut self,
@@ -313,20 +332,23 @@ pub(crate) async fn submit_restart(
         last_failure: "the others sent invalid answers".into(),
     };
     let (lineages, fence) = submission.query_statuses(order.founders.iter().collect()).await;
-    let founders = Vec::from_iter(lineages.into_keys());
+    let founders = Vec::from_iter(lineages.keys().copied());
     let fence_lineage = fence.as_ref().map_or(0, |fence| fence.start.lineage);
     let certificate = match fence {
         Some(fence) if fence.permit == *permit => fence,
         _ if fence_lineage >= permit.value.first_lineage => {
             return Err(AdminError::InvalidState("a later restart has superseded the order".into()));
         }
-        _ => {
+        fence => {
             submission.require_quorum(founders.len(), "answered", "the order has had no effect")?;
             let mut result = submission.collect_signatures(founders.clone(), fence_lineage).await;
             for _ in 1..MAX_SIGNING_PASSES {
                 if result.is_err() {
                     result = submission.collect_signatures(founders.clone(), fence_lineage).await;
                 }
+            }
+            if let (Err(error), Some(fence)) = (&result, fence) {
+                submission.fence_superseded_founders(&lineages, fence, error).await?;
             }
             result?
         }

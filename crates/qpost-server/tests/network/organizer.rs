@@ -349,3 +349,18 @@ fn restart_of_a_selected_minority_keeps_the_rows_from_before_the_split() {
         survey.ledger.code_lanes
     );
 }
+
+#[test]
+fn second_attempt_restarts_a_split_network_whose_superseded_part_commits() {
+    let mut cluster = split_network(21);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (0..3).for_each(|server| cluster.restart_server(server));
+    let results = [(); 2].map(|()| {
+        cluster.run_rounds(3);
+        let (order, _) = sign_restart(&mut cluster, Some(3)).unwrap();
+        cluster.run_rounds(4);
+        cluster.submit_order(order).map_err(|error| error.to_string())
+    });
+    assert!(matches!(&results, [Err(error), Ok(())] if error.contains("with a new survey")), "results is {results:?}");
+}
