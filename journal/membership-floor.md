@@ -37,9 +37,9 @@ lost, so any rule keeps the same k of them in both cases, and has 0.7 + J + k me
 | They sleep, and return as 30% of all 1 + J stop. | 0.4 + 0.7 J + k | k > 0.2 - 0.1 J |
 | They are lost, and further failures leave 70% of the peak. | 0.7 | k < 0.35 - J |
 
-From J = 1/6 on, no k meets both, so that is a limit. Today's rule has k = 0.3 - J from J = 0.1 on, and meets the first up to J = 1/9. Groups of 20% never stop the rounds in this way.
+From J = 1/6 on, no k meets both, so that is a limit. The rule of 0.4.0 has k = 0.3 - J from J = 0.1 on, and meets the first up to J = 1/9. Groups of 20% never stop the rounds in this way.
 
-Between those values a rule exists, so H231 stays open there: let the members exceed the peak by 5%. It was not built, because every replacement of a lost 30% would pass through that
+Between those values the members now [exceed the peak](bugs/H231-growth-during-a-turn.md) by up to 5%. Every replacement of a lost 30% can pass through that
 range, and raise t by up to 5% for good. With 500 servers, a round would then need 347 of the 350 survivors of the next outage, and wide lanes would need nearly every server.
 
 ## 2. The chain

@@ -1,10 +1,14 @@
-# H503: after a restart with one server per operator, the second ones never rejoin
+# H503: after a restart with one server per operator, the second ones never rejoined
 
-**Found by** a model that tested restarts on processes. It is not fixed.
+**Found by** a model that tested restarts on processes.
 
-**Cause.** Five operators have two servers each, and the restart keeps five with t = 1. The ledger admits one server at a time, and the sixth would give its operator more
-than t. Only all five together raise t to 2. The survey also omits former members while the members have a quorum, so a second restart does not help. New operators do.
+**Cause.** Five operators have two servers each, and the restart keeps five with t = 1. The ledger admitted one server at a time, and the sixth would give its operator more
+than t. Only all five together raise t to 2.
 
-**Not tried.** A transaction that admits several servers together, or a survey that keeps the servers that the ledger refuses.
+**Fix.** A member keeps the requests that it refuses for that limit, and proposes one of each operator in the transaction `JoinServers`. The limit is checked after the
+last of them, so no state has an operator above t.
 
-**Test.** `second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold` is expected to fail.
+**Tests.** `second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold` failed with single joins, and now proposes them as a member does.
+`second_servers_of_five_operators_rejoin_together_after_a_restart` has running servers, and `joint_joins_obey_the_limits_of_single_ones` the refusals.
+
+**Cost.** Until the next commit, only the earlier members hold the mailboxes, so the doubled network tolerates one failure of those five.

@@ -1,9 +1,11 @@
-# W511: the monitor counts spare servers although only a restart helps
+# W511: the monitor counted spare servers although only a restart helped
 
-**Found by** a model that wiped 6 of 10 servers on processes. It is not fixed. The critical alert is correct.
+**Found by** a model that wiped 4 and 6 of 10 servers on processes.
 
-**Cause.** The counts are of connected servers, whether or not they can vote or sign.
+**Cause.** The counts were of connected servers, whether or not they could vote or sign.
 
-**Not tried.** A report could state whether its server's vote is provisional, and whether it has its key of the signer set.
+**Fix.** A report states whether its server's votes are provisional, and how many connected signers are spare. Both bound `spare_count` and `ledger_spare_count`, and an alert names the cause.
 
-**Test.** `monitor_counts_no_spare_server_of_a_ledger_that_needs_a_restart` is expected to fail.
+**Tests.** `monitor_counts_no_spare_server_of_a_ledger_that_needs_a_restart` failed before. `monitor_counts_no_spare_server_while_too_few_signers_or_voters_have_their_disks` adds the signers.
+
+**Cost.** About 3 bytes per report.

@@ -1,0 +1,13 @@
+# W681: an order for the threshold did nothing within five commits of a loss
+
+**Found by** a model that followed the status on processes. Release 0.4.0 has it too.
+
+**How it showed.** After 4 of 16 servers had crashed, the status named the order, and `submit` reported it as in effect. The threshold stayed 3.
+
+**Cause.** The order removed only members that had missed 5 commits, whereas the monitor counted all that had missed one.
+
+**Fix.** It removes those that have missed the latest commit, and have signed nothing since.
+
+**Test.** `order_for_the_threshold_removes_the_members_that_have_missed_one_commit` shows both rules.
+
+**Cost.** A server that was only late for that commit must join again, which it does by itself.
