@@ -80,7 +80,7 @@ pub async fn erase_closed_epoch_keys(environment: Environment, options: ServerOp
             let mut peer = BootstrapPeer::connect_to(&environment, &identity, &endpoint, &options.traffic).await?;
             peer.fetch_view(&environment, &chain_store, Some(&view), bound, &downloads).await
         };
-        match contact_servers(|| endpoints.pop(), |endpoint| fetch_view(endpoint)).await {
+        match contact_servers(|| endpoints.pop(), fetch_view).await {
             Ok(later) if later.state.height >= view.state.height && later.state.round >= first_erasure_round => {
                 epoch_keys.erase_other_keys(&list_needed_keys(&later.state, own_id, true)).await?;
                 (view, refusals) = (Arc::new(later), FinalRefusals::default());

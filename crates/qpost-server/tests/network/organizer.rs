@@ -342,12 +342,7 @@ fn restart_of_a_selected_minority_keeps_the_rows_from_before_the_split() {
     let run_survey = move |environment| async move { survey_lineage(&environment, &request, Some(lineage)).await };
     let survey = cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap();
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
-    assert_eq!(
-        (plan.survivors.len(), plan.count_lost_rows(&survey.ledger)),
-        (16, 0),
-        "plan is {plan:?}, {:?}",
-        survey.ledger.code_lanes
-    );
+    assert_eq!((plan.survivors.len(), plan.count_lost_rows(&survey.ledger)), (16, 0), "plan is {plan:?}");
 }
 
 #[test]

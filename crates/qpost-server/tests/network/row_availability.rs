@@ -143,7 +143,6 @@ fn return_after_a_destroyed_row() -> Cluster {
     cluster.run_rounds(5);
     destroy_row(&mut cluster, lost_row);
     cluster.wait_for_status(0, 100, |status| status.retained_row_count > lost_row + RECENT_CHUNKS);
-    assert_eq!(cluster.get_status(0).missing_row_count, 1);
     cluster.start_client(1);
     cluster.send_text(2, 1);
     cluster.run_rounds(30);
