@@ -86,6 +86,7 @@ fn wipe_overwrites_the_links_of_a_running_client_and_spares_other_files() {
     names.iter().for_each(|name| fs::hard_link(root.join(name).canonicalize().unwrap(), link_path(name)).unwrap());
     fs::write(root.join("notes.txt"), "unrelated").unwrap();
 
+    let shared_content = fs::read(root.join(DIRECTORY_FILE)).unwrap();
     let report = wipe_client(root).unwrap();
     daemon.join().unwrap().unwrap();
     assert_eq!((report.remaining_paths, report.is_still_open), (vec![root.join("notes.txt")], false));
@@ -95,7 +96,30 @@ fn wipe_overwrites_the_links_of_a_running_client_and_spares_other_files() {
         let is_zeroed = fs::read(link_path(name)).unwrap().iter().all(|&byte| byte == 0);
         assert_eq!(is_zeroed, name != DIRECTORY_FILE, "{name:?}");
     }
+    assert!(fs::read(drive.path().join(DIRECTORY_FILE).with_added_extension("link")).unwrap() == shared_content);
     assert!(wipe_client(root).is_err());
+}
+
+#[test]
+fn wipe_overwrites_each_downloaded_file_except_a_directory_with_another_link() {
+    use std::io::Read;
+
+    for has_links in [false, true] {
+        let (directory, drive) = (create_directory(), TempDir::new().unwrap());
+        let open_file = |&name| {
+            fs::write(directory.path().join(name), "content").unwrap();
+            has_links.then(|| fs::hard_link(directory.path().join(name), drive.path().join(name)).unwrap());
+            (name, File::open(directory.path().join(name)).unwrap())
+        };
+        let files = Vec::from_iter(qpost_client::file_names::DOWNLOADED_FILES.iter().map(open_file));
+        wipe_client(directory.path()).unwrap().check_completion().unwrap();
+        for (name, mut file) in files {
+            let (is_shared, mut content) =
+                (has_links && [DIRECTORY_FILE, "directory-recent.bin"].contains(&name), [1; 7]);
+            file.read_exact(&mut content).unwrap();
+            assert_eq!(&content, if is_shared { b"content" } else { &[0; 7] }, "{name}");
+        }
+    }
 }
 
 #[test]

@@ -19,16 +19,15 @@ pub(super) fn start_download() -> Network {
     directory.extend_from_slice(&create_clients(DIRECTORY_LENGTH).1[directory.len()..]);
     let grant = &mut directory[DIRECTORY_LENGTH - 1].grant;
     *grant = get_organizer_key().sign_value(get_network(), Grant { name: "client2".into(), ..grant.value.clone() });
-    for ClientHost { host, .. } in &network.clients[..4] {
-        let environment = network.simulation.get_environment(*host);
+    for index in 0..4 {
+        let environment = network.simulation.get_environment(network.clients[index].host);
         qpost_rounds::Directory::replace(&environment, &directory, Default::default()).unwrap();
-        network.simulation.restart_host(*host);
+        network.reload_directory(index, false);
     }
     let mut servers = network.servers.lock();
     (servers.directory, servers.page_length, servers.page_delay) = (directory, 100, round_duration);
     servers.revoked.insert(ClientId(1));
     drop(servers);
-    network.run_rounds(0.001);
     network
 }
 

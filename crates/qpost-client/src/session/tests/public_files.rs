@@ -7,6 +7,21 @@ use super::servers::Observation;
 use super::*;
 use crate::{BOOTSTRAP_FILE, enable_reserve};
 
+impl Network {
+    /// Makes client `index` use the directory that a test has left on its disk. A running one reads only its copy in memory, so
+    /// that is replaced unless the client `is_restarted`.
+    pub(super) fn reload_directory(&mut self, index: usize, is_restarted: bool) {
+        let host = self.clients[index].host;
+        if is_restarted {
+            return self.simulation.restart_host(host);
+        }
+        for name in [DIRECTORY_FILE, "directory-recent.bin"] {
+            let content = self.simulation.get_disk(host).read_file(name).unwrap();
+            self.call_client(index, async |client| client.preload_file(name, content.as_deref())).unwrap();
+        }
+    }
+}
+
 /// Inverts a bit in the record of client 1 in the directory file of client 0.
 fn damage_record(network: &Network) {
     let disk = network.simulation.get_disk(network.clients[0].host);

@@ -54,7 +54,7 @@ impl Disk for FlakyDisk {
 
 #[test]
 fn client_keeps_running_after_transient_read_errors_of_the_directory() {
-    for expected_failure_count in [1, 5] {
+    for (expected_failure_count, is_restarted) in [(1, false), (5, false), (1, true), (5, true)] {
         let (mut network, failure_count) = (Network::new(1), Arc::<Mutex<usize>>::default());
         let disk_failure_count = failure_count.clone();
         let wrap_environment = move |environment: Environment| Environment {
@@ -64,10 +64,13 @@ fn client_keeps_running_after_transient_read_errors_of_the_directory() {
         network.start_wrapped_client(|environment| create_client(environment, 1), wrap_environment);
         network.run_rounds(3.0);
         *failure_count.lock() = expected_failure_count;
-        // A running client does not read the file.
-        network.simulation.restart_host(network.clients[1].host);
+        if is_restarted {
+            network.simulation.restart_host(network.clients[1].host);
+        }
         network.queue_message(0, 1, "text");
         network.run_rounds(12.0);
-        assert_eq!((network.list_texts(1), *failure_count.lock()), (vec!["text".to_owned()], 0));
+        // A running client must not read the file, since the records that it needs depend on its mail.
+        let remaining_count = if is_restarted { 0 } else { expected_failure_count };
+        assert_eq!((network.list_texts(1), *failure_count.lock()), (vec!["text".to_owned()], remaining_count));
     }
 }

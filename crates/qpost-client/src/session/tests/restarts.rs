@@ -272,16 +272,18 @@ fn replacement_of_a_pinned_key_is_a_key_change() {
 
 #[test]
 fn contact_counts_as_revoked_if_the_directory_has_an_unconfirmed_other_key() {
-    let mut network = Network::new(2);
-    network.accept_contact(0, 1);
-    network.run_rounds(2.0);
-    let admissions = [network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
-    let disk = network.simulation.get_environment(network.clients[0].host).disk;
-    disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
-    network.simulation.restart_host(network.clients[0].host);
-    network.run_rounds(2.0);
-    let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
-    assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "mail is sent to the discarded key");
+    for is_restarted in [false, true] {
+        let mut network = Network::new(2);
+        network.accept_contact(0, 1);
+        network.run_rounds(2.0);
+        let admissions = [network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
+        let disk = network.simulation.get_environment(network.clients[0].host).disk;
+        disk.replace_file(DIRECTORY_FILE, &encode_directory(&admissions)).unwrap();
+        network.reload_directory(0, is_restarted);
+        network.run_rounds(2.0);
+        let result = network.call_client(0, async |client| client.queue_message("client1", "text").await);
+        assert!(matches!(result, Err(ClientError::RevokedRecipient(_))), "mail is sent to the discarded key");
+    }
 }
 
 /// Client 0 has written to client 1, whose identifier a restart then passes to another person, on host 2.
@@ -445,17 +447,19 @@ fn discarded_admissions_do_not_end_the_wait_of_a_cell_for_its_senders_key() {
 
 #[test]
 fn discarded_revocation_does_not_outlast_a_damaged_directory() {
-    let mut network = Network::new(2);
-    network.servers.lock().revoked.insert(ClientId(1));
-    network.run_rounds(3.0);
-    network.servers.lock().revoked = Default::default();
-    discard_join(&mut network);
-    let environment = network.simulation.get_environment(network.clients[0].host);
-    qpost_rounds::Directory::discard_admissions(&environment).unwrap();
-    network.simulation.restart_host(network.clients[0].host);
-    network.run_rounds(2.0);
-    start_new_device(&mut network, "other");
-    assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);
+    for is_restarted in [false, true] {
+        let mut network = Network::new(2);
+        network.servers.lock().revoked.insert(ClientId(1));
+        network.run_rounds(3.0);
+        network.servers.lock().revoked = Default::default();
+        discard_join(&mut network);
+        let environment = network.simulation.get_environment(network.clients[0].host);
+        qpost_rounds::Directory::discard_admissions(&environment).unwrap();
+        network.reload_directory(0, is_restarted);
+        network.run_rounds(2.0);
+        start_new_device(&mut network, "other");
+        assert!(!network.call_client(0, async |client| client.resolve_contact("other").await).unwrap().is_revoked);
+    }
 }
 
 /// Client 0 returns to a cell of a new device, and gets no page of the directory for `delay_rounds`.
@@ -566,13 +570,13 @@ fn mail_waits_for_a_revoked_contact_whose_join_a_restart_has_discarded() {
 
 #[test]
 fn revocation_of_a_discarded_client_does_not_affect_the_next_person_with_its_identifier() {
-    for is_directory_lost in [false, true] {
+    for (is_directory_lost, is_restarted) in [(false, false), (true, false), (true, true)] {
         let mut network = Network::new(2);
         network.run_rounds(3.0);
         discard_join(&mut network);
         if is_directory_lost {
             network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
-            network.simulation.restart_host(network.clients[0].host);
+            network.reload_directory(0, is_restarted);
         }
         revoke_discarded_client(&mut network, "client1");
         network.run_rounds(3.0);
@@ -604,18 +608,20 @@ fn revocation_of_another_name_does_not_affect_a_discarded_client() {
 
 #[test]
 fn t_servers_cannot_replace_a_pinned_key_in_a_restarted_network() {
-    let mut network = Network::new(2);
-    network.accept_contact(0, 1);
-    network.run_rounds(3.0);
-    let forged_directory = vec![network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
-    network.servers.lock().forged_directory = Some(forged_directory);
-    restart_network(&mut network.servers.lock());
-    for _ in 0..20 {
-        network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
-        network.simulation.restart_host(network.clients[0].host);
-        network.run_rounds(2.0);
-        assert_eq!(network.get_status(0).directory_length, 2);
-        assert!(network.call_client(0, Client::list_notices).unwrap().is_empty(), "a forged key was accepted");
+    for is_restarted in [false, true] {
+        let mut network = Network::new(2);
+        network.accept_contact(0, 1);
+        network.run_rounds(3.0);
+        let forged_directory = vec![network.servers.lock().directory[0].clone(), create_clients(2).1.remove(1)];
+        network.servers.lock().forged_directory = Some(forged_directory);
+        restart_network(&mut network.servers.lock());
+        for _ in 0..20 {
+            network.simulation.get_disk(network.clients[0].host).remove_file(DIRECTORY_FILE).unwrap();
+            network.reload_directory(0, is_restarted);
+            network.run_rounds(2.0);
+            assert_eq!(network.get_status(0).directory_length, 2);
+            assert!(network.call_client(0, Client::list_notices).unwrap().is_empty(), "a forged key was accepted");
+        }
     }
 }
 

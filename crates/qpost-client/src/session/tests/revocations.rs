@@ -75,18 +75,20 @@ fn revocation_that_statuses_conceal_is_found_although_no_mailbox_reply_arrives()
 
 #[test]
 fn held_mail_stays_held_and_other_mail_leaves_after_the_directory_is_removed() {
-    for removal_fraction in [0.3, 0.6, 0.9] {
-        let mut network = Network::new(3);
-        network.servers.lock().revoked.insert(ClientId(0));
-        network.queue_message(1, 0, "held");
-        network.run_rounds(3.0 + removal_fraction - 0.1);
-        network.queue_message(1, 2, "text");
-        network.simulation.get_environment(network.clients[1].host).disk.remove_file(DIRECTORY_FILE).unwrap();
-        network.simulation.restart_host(network.clients[1].host);
-        network.run_rounds(6.0);
-        assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
-        assert_eq!(network.list_texts(2), ["text"]);
-        assert_eq!(network.get_status(1).directory_length, 3);
+    for is_restarted in [false, true] {
+        for removal_fraction in [0.3, 0.6, 0.9] {
+            let mut network = Network::new(3);
+            network.servers.lock().revoked.insert(ClientId(0));
+            network.queue_message(1, 0, "held");
+            network.run_rounds(3.0 + removal_fraction - 0.1);
+            network.queue_message(1, 2, "text");
+            network.simulation.get_environment(network.clients[1].host).disk.remove_file(DIRECTORY_FILE).unwrap();
+            network.reload_directory(1, is_restarted);
+            network.run_rounds(6.0);
+            assert!(network.servers.lock().list_cell_rounds(1, 0).is_empty(), "mail left for the revoked device");
+            assert_eq!(network.list_texts(2), ["text"]);
+            assert_eq!(network.get_status(1).directory_length, 3);
+        }
     }
 }
 
