@@ -456,11 +456,10 @@ fn remove_revocation_log(cluster: &mut Cluster) {
 
 fn remove_client_copies(cluster: &mut Cluster) {
     for (host, state) in &cluster.clients {
-        // A running client has the file in memory, and a starting one downloads an absent file again.
-        let empty_list = encode_record(2, &Vec::<u8>::new());
-        cluster.simulation.get_disk(*host).replace_file("online-revocations.bin", &empty_list).unwrap();
-        if state.lock().handle.is_some() {
-            cluster.simulation.restart_host(*host);
+        cluster.simulation.get_disk(*host).remove_file("online-revocations.bin").unwrap();
+        // A running client has the file in memory too.
+        if let Some(client) = &state.lock().handle {
+            client.preload_file("online-revocations.bin", None).unwrap();
         }
     }
 }
