@@ -11,6 +11,10 @@
 | A merge repeated a paragraph, and its notice outlasted the draft. | It compared paragraphs by index. | It keeps no more copies than either tab has. |
 | A 60 MB file took 9 s to be refused. | All of it was uploaded. | Its first 64 KiB decide whether it is a photo. |
 | A former group or a deleted invitation stayed in the list. | Every group was listed. | A former one needs a conversation, and deleting an invitation declines it. |
+| A draft without a text lost its further recipients at a reload. | The store kept recipients only with a text. | It keeps them until the draft is sent or its conversation is deleted. |
+| A tab of another browser stayed readable while the client was suspended. | Only the client can report a lock to it, the idle lock included. | A tab hides the mail after 30 s without an answer. Browsers share no other channel, so it cannot be immediate. |
+| A new client showed no time to stay online before its first round. | The length of a round was stored at the first submission. | The status takes it from the accepted epoch. |
+| After a wipe, the page advised a new link, and a slow browser showed no result. | The result needed a reload within the client's last 1.5 s. | The lock screen shows it without a reload, and without that advice. |
 | On the status page, a killed server lost its red row. | Outside the epoch it looked like a joining one. | It stays red if it has ever answered. |
 
 Smaller ones are fixed in place: the offered recipients, the search of groups, blank results, the count during a change of key, the
@@ -18,7 +22,7 @@ hints of commands, the focus after an unlock, and dialogs after Back or on a sma
 
 Delaying the lock until the drafts are saved was rejected, because closing the tab meanwhile would leave the client unlocked.
 
-**Tests.** `device.test.js`, `files.test.js`, `composing.test.js`, `groups.test.js`, `outcomes.test.js` and `status-page.test.js`.
+**Tests.** `device.test.js`, `files.test.js`, `composing.test.js`, `groups.test.js`, `outcomes.test.js` and `status-page.test.js`, and
+`new_client_knows_the_length_of_a_round_from_its_first_epoch_on`.
 
-**Still open.** A draft without a text loses its further recipients at a reload, which `composing.test.js` expects to fail. Only the
-client tells a tab in another browser of a lock.
+**Cost.** The dialogs of a page close if its client is silent for 30 s.

@@ -248,7 +248,7 @@ impl Client {
             stalled_file_count: queue.stalled_file_count,
             cells_per_round,
             mailbox_request: qpost_protocol::ownership::encode_request(&self.identity.admission),
-            round_millis,
+            round_millis: round_millis.or(network.as_ref().and_then(|network| network.round_millis)),
             is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.rounds.clock.get_corrected_clock().get_unix_millis()),
             pending_poll_count: backlog.count_waiting_cells(u64::MAX),

@@ -48,7 +48,7 @@ impl NewMessage {
 /// An unsent text of a conversation.
 #[derive(Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Draft {
-    /// Empty if the conversation has no draft.
+    /// Empty if the user has written nothing.
     pub text: String,
     /// The further recipients.
     pub also_to: Vec<ClientId>,
@@ -106,9 +106,8 @@ impl Client {
         if file.is_none() || !text.is_empty() {
             check_text_length(text.len())?;
         }
-        // An empty text has no stored draft, and thus no stored recipients.
         let also_to = match &recipients {
-            Recipients::Ids(ids) if !text.is_empty() => ids.iter().skip(1).copied().collect(),
+            Recipients::Ids(ids) => ids.iter().skip(1).copied().collect(),
             _ => Vec::new(),
         };
         let expected_draft = is_draft.then(|| Draft { text: text.clone(), also_to });
@@ -121,10 +120,13 @@ impl Client {
             let message = Message { text, file: file.as_ref().map(|file| file.manifest.clone()), ..Message::default() };
             let content = CompressedContent::from_message(&message);
             client.store.update(|records| {
-                if let Some(expected_draft) = expected_draft
-                    && records.load_draft(recipients[0].id)? != expected_draft
-                {
-                    return Err(ClientError::DraftChanged);
+                if let Some(expected_draft) = expected_draft {
+                    let stored_draft = records.load_draft(recipients[0].id)?;
+                    // A file without a caption needs no stored draft.
+                    let is_absent = stored_draft == Draft::default() && expected_draft.text.is_empty();
+                    if stored_draft != expected_draft && !is_absent {
+                        return Err(ClientError::DraftChanged);
+                    }
                 }
                 if !allows_longer_lifetime {
                     records.check_copy_lifetimes(None, &recipients)?;
@@ -339,7 +341,7 @@ impl Client {
         self.replace_draft(peer, Draft { text, also_to: Vec::new() }, ExpectedDraft::default()).await
     }
 
-    /// Durably replaces the draft for `peer`. An empty text removes it, as does queueing the draft's text. Each part
+    /// Durably replaces the draft for `peer`. An empty one removes it, as does queueing the draft's text. Each part
     /// of the stored draft must be as `expected`, or as in `draft`.
     pub async fn replace_draft(&self, peer: ClientId, draft: Draft, expected: ExpectedDraft) -> Result<()> {
         let replace_draft = move |client: &Client| {

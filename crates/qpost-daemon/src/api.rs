@@ -22,7 +22,7 @@ use crate::lock::{self, DeviceLock, require_unlocked};
 use crate::{ApiEndpoint, backups, conversations, files, page};
 
 /// JSON escapes a byte to at most 6.
-const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
+pub const MAX_BODY_BYTES: usize = 8 * MAX_TEXT_BYTES;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,7 +74,9 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint, lock: Arc<DeviceLock
     let guard = Guard::new(endpoint, &client);
     let token_layer = from_fn_with_state(guard.clone(), require_token);
     let lock_layer = from_fn_with_state(lock.clone(), require_unlocked);
-    let upload_router = backups::create_recovery_router().merge(files::create_upload_router());
+    let upload_router = backups::create_recovery_router()
+        .merge(files::create_upload_router())
+        .merge(conversations::create_draft_router());
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/identity/reload", post(reload_identity))

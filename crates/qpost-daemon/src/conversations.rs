@@ -1,6 +1,9 @@
 //! The routes for conversations and contacts.
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::StatusCode;
+use axum::middleware::from_fn;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use qpost_client::{Client, CopyCancellation, Draft, ExpectedDraft, KeyApproval, NewMessage, Recipients};
@@ -8,6 +11,7 @@ use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
 use crate::LocalClient;
+use crate::api::{MAX_BODY_BYTES, create_error_response};
 use crate::command::{Command, Output, execute_command};
 use crate::erasure::execute_deletion;
 use crate::error::Result;
@@ -102,7 +106,6 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/outbox/{id}/release", post(release_message))
         .route("/v1/conversations/{id}/read", post(mark_read))
         .route("/v1/conversations/{id}/reveal", post(reveal_messages))
-        .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
         .route("/v1/messages", get(search_messages))
         .route("/v1/contacts", get(search_contacts))
         .route("/v1/contacts/by-id", get(list_contacts))
@@ -111,6 +114,14 @@ pub fn create_router() -> Router<Client> {
         .route("/v1/contacts/{id}/approval", post(approve_key))
         .route("/v1/contacts/{id}/block", post(set_blocked))
         .route("/v1/notices", get(list_notices))
+}
+
+/// Returns the route whose body has two texts of up to [`MAX_BODY_BYTES`], the stored and the new one, and their recipients.
+pub fn create_draft_router() -> Router<Client> {
+    Router::new()
+        .route("/v1/conversations/{id}/draft", get(get_draft).put(store_draft))
+        .route_layer(from_fn(crate::http::receive_body))
+        .route_layer(DefaultBodyLimit::max(3 * MAX_BODY_BYTES))
 }
 
 async fn list_conversations(State(client): State<Client>) -> Result<Output> {
@@ -134,9 +145,17 @@ async fn store_draft(
     State(client): State<Client>,
     Path(peer): Path<ClientId>,
     Json(DraftRequest { text, also_to, expected_text, expected_also_to }): Json<DraftRequest>,
-) -> Result<Output> {
+) -> Response {
+    if !serde_json::to_vec(&(&text, &also_to)).is_ok_and(|bytes| bytes.len() <= MAX_BODY_BYTES) {
+        return create_error_response(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("the draft exceeds {MAX_BODY_BYTES} bytes of JSON"),
+        );
+    }
     let expected = ExpectedDraft { text: expected_text, also_to: expected_also_to };
-    execute_command(&client, Command::ReplaceDraft { peer, draft: Draft { text, also_to }, expected }).await
+    execute_command(&client, Command::ReplaceDraft { peer, draft: Draft { text, also_to }, expected })
+        .await
+        .into_response()
 }
 
 async fn search_messages(State(client): State<Client>, Query(search): Query<SearchQuery>) -> Result<Output> {

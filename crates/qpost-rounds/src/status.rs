@@ -16,6 +16,9 @@ pub struct NetworkStatus {
     pub epoch: Option<u64>,
     /// The privacy threshold of the accepted epoch.
     pub privacy_threshold: Option<usize>,
+    /// The length of a round of the accepted epoch.
+    #[serde(skip)]
+    pub round_millis: Option<u64>,
     /// The local time of the next submission.
     pub next_send_unix_millis: Option<u64>,
     /// The latest round whose submission, real or dummy, was saved.

@@ -209,10 +209,10 @@ impl Synchronizer<'_> {
         view.is_fenced = view.epoch.ancestry.lineage < self.verifier.get_lineage();
         let (number, threshold) = (view.epoch.number, view.epoch.threshold);
         tracing::info!(number, threshold, server_count = view.epoch.holders.len(), "using epoch");
-        self.session
-            .rounds
-            .status
-            .update_status(|status| (status.epoch, status.privacy_threshold) = (Some(number), Some(threshold)));
+        self.session.rounds.status.update_status(|status| {
+            (status.epoch, status.privacy_threshold) = (Some(number), Some(threshold));
+            status.round_millis = Some(view.get_parameters().round_millis);
+        });
         self.session.files.reserve.set_client_capacity(view.get_parameters().client_capacity);
         self.views.send_replace(Some(Arc::new(view)));
     }

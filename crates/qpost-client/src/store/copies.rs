@@ -71,9 +71,11 @@ impl Transaction<'_> {
     ) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         for recipient in recipients {
-            let peer = recipient.id;
+            let (peer, is_draft) = (recipient.id, self.get_draft(recipient.id)? == text);
             ids.push(self.queue_message_with_file(recipient, text.to_owned(), content, file)?);
-            self.remove_unused_draft_recipients(peer)?;
+            if is_draft {
+                self.remove_unused_draft_recipients(peer)?;
+            }
         }
         if let [first_id, .., last_id] = ids[..] {
             ids.iter().try_for_each(|&id| self.insert(COPY_RANGES, (id, 0, 0), &(first_id..=last_id)))?;

@@ -183,3 +183,29 @@ fn lock_during_the_check_of_a_passphrase_keeps_the_client_locked() {
     drop(stop);
     daemon.join().unwrap().unwrap();
 }
+
+#[test]
+fn exiting_daemon_serves_its_page_but_no_mail() {
+    for route in ["stop", "wipe"] {
+        let directory = create_directory();
+        let (root, client) = (directory.path(), LocalClient::new(directory.path()));
+        let (_stop, daemon) = start_daemon(root);
+        wait_until_running(&client);
+        let ApiEndpoint { address, token } = serde_json::from_reader(File::open(root.join(API_FILE)).unwrap()).unwrap();
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        let get_status_code = |path| {
+            let request =
+                agent.get(format!("http://{address}{path}")).header("Authorization", format!("Bearer {token}"));
+            request.call().ok().map(|response| response.status().as_u16())
+        };
+        let start = Instant::now();
+        client.call_daemon::<()>(route, Some(&[])).unwrap();
+        while let (Some(page_code), Some(inbox_code)) = (get_status_code("/"), get_status_code("/v1/inbox")) {
+            assert_eq!((page_code, inbox_code), (200, 423));
+            thread::sleep(Duration::from_millis(20));
+        }
+        // A slow machine only lengthens this time.
+        assert!(start.elapsed() >= Duration::from_millis(1500), "{route}");
+        daemon.join().unwrap().unwrap();
+    }
+}

@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { getElement, getTypedElement, selectSeconds, setText, showDialog } from "./dom.js";
 import { discardDrafts, listUnsavedDrafts, saveDrafts } from "./drafts.js";
-import { endSession, recordActivity } from "./session.js";
+import { endSession, hasSession, recordActivity } from "./session.js";
 import { startTimers } from "./timers.js";
 
 /** The longest wait for the saving of drafts and timers before a lock. */
@@ -27,6 +27,8 @@ const idleSelect = getTypedElement("idle-time", HTMLSelectElement);
 
 /** Whether this document has ever had a name or a text. */
 let hasShownMail = false;
+/** @type {(notice: string) => void} */
+let showExitNotice = () => {};
 
 /** Loads a new document. Nothing else removes every text, photo and undo history from the browser's reach. */
 function replaceDocument() {
@@ -101,7 +103,12 @@ export const forgetExitNotice = () => sessionStorage.removeItem(EXIT_KEY);
 function applyExit(exit) {
   if (exit.isWipe && exit.state === "confirmed") endSession();
   sessionStorage.setItem(EXIT_KEY, JSON.stringify(exit));
-  if (exit.state !== "requested") replaceDocument();
+  if (exit.state === "requested") return;
+  if (hasShownMail) return replaceDocument();
+  // The lock screen has nothing to remove, and the client may exit before a new document has loaded.
+  passphraseInput.value = "";
+  showExitNotice(exit.notice);
+  if (!hasSession()) forgetExitNotice();
 }
 
 /** @param {Exit} exit */
@@ -132,8 +139,12 @@ async function wipeClient() {
   }
 }
 
-/** @param {() => Promise<void>} refreshPage */
-export function listenToDevice(refreshPage) {
+/**
+ * @param {() => Promise<void>} refreshPage
+ * @param {(notice: string) => void} showNotice Shows only the result of a stop or a wipe.
+ */
+export function listenToDevice(refreshPage, showNotice) {
+  showExitNotice = showNotice;
   /** @type {(errorId: string, action: () => Promise<unknown>) => () => void} */
   const createListener = (errorId, action) => () => action().catch((error) => setText(errorId, describeError(error)));
   for (const type of ["keydown", "pointerdown", "wheel"]) {

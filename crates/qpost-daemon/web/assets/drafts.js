@@ -75,8 +75,7 @@ export function describeDraftProblem(id) {
 export function loadDraft(id) {
   return queueOperation(async () => {
     const [state, stored] = [getState(id), await getDraft(id)];
-    // The daemon stores no recipients without a text.
-    if (isUnsaved(state) || (!stored.text && !state.stored.text)) return;
+    if (isUnsaved(state) || (!stored.text && areDraftsEqual(stored, state.stored))) return;
     [state.current, state.stored] = [stored, stored];
     if (!stored.text) state.conflict = "";
     onReplacement();
@@ -102,15 +101,8 @@ export function changeDraft(id, change) {
   }, SAVE_DELAY_MILLIS);
 }
 
-/**
- * The daemon stores no recipients without a text.
- * @param {Draft} draft
- */
-const normalizeDraft = (draft) => (draft.text ? draft : EMPTY_DRAFT);
-
 /** @type {(left: Draft, right: Draft) => boolean} */
-const areDraftsEqual = (left, right) =>
-  left.text === right.text && (!left.text || left.also_to.join() === right.also_to.join());
+const areDraftsEqual = (left, right) => left.text === right.text && left.also_to.join() === right.also_to.join();
 
 /**
  * Applies the changes of two tabs to the text `base`. A paragraph that both have changed is kept in both versions.
@@ -153,9 +145,10 @@ function mergeDraft(state, stored) {
   state.current = { text, also_to: ids };
   state.conflictCount++;
   const versions = [own.text, stored.text].includes(text) ? "" : " The editor has both versions.";
-  state.conflict = stored.text
-    ? `Another tab has changed this draft too.${versions} Check its text and recipients before you send it.`
-    : "Another tab has sent or deleted this draft. Check the conversation before you send it again.";
+  state.conflict =
+    stored.text || !base.text
+      ? `Another tab has changed this draft too.${versions} Check its text and recipients before you send it.`
+      : "Another tab has sent or deleted this draft. Check the conversation before you send it again.";
 }
 
 /**
@@ -177,7 +170,7 @@ async function saveDraft(id) {
   for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS && isUnsaved(state); attempt++) {
     const draft = state.current;
     try {
-      await storeDraft(id, draft, normalizeDraft(state.stored));
+      await storeDraft(id, draft, state.stored);
       [state.stored, state.unanswered, state.error] = [draft, [], undefined];
       return;
     } catch (error) {

@@ -30,7 +30,7 @@ export function createTimerChange(message) {
   if (!timer?.is_change) return [];
   const seconds = timer.lifetime_seconds;
   const text = seconds ? `now disappear after ${formatSeconds(seconds)}` : "no longer disappear";
-  if (message.direction === "outgoing") return [createElement("p", { class: "gap" }, `Restored: messages ${text}`)];
+  if (message.direction === "outgoing") return [createElement("p", { class: "gap" }, `Messages ${text}`)];
   const author = "author" in message ? "The owner" : "This contact";
   return [createElement("p", { class: "gap" }, `${author}'s change: messages ${text}`)];
 }
@@ -62,11 +62,11 @@ export async function chooseLifetime({ id, group }) {
   const groupScope =
     "Only you, the owner, can change this. A member's device can still decrypt the group's encrypted mail that servers keep.";
   setText("lifetime-scope", group ? groupScope : "Either of you can change this, and the other is told.");
-  const seconds = await api.getLifetime(id);
-  selectSeconds(lifetimeSelect, seconds);
+  selectSeconds(lifetimeSelect, await api.getLifetime(id));
   if (!(await showDialog("disappearing"))) return;
   const newSeconds = Number(lifetimeSelect.value) || null;
-  if (newSeconds !== seconds) await api.setLifetime(id, newSeconds);
+  // The contact can have changed it while the dialog was open.
+  if (newSeconds !== (await api.getLifetime(id))) await api.setLifetime(id, newSeconds);
 }
 
 /**

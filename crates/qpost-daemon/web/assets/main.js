@@ -47,6 +47,8 @@ import { sampleVisibleContent, startTimers } from "./timers.js";
 const REFRESH_MILLIS = 1000;
 /** The duration of a task from which the status counts as unknown, as when the daemon is suspended. */
 const RESPONSE_TIMEOUT_MILLIS = 3000;
+/** The duration from which the page hides the mail. Only the daemon could report an idle lock, or a lock in another browser. */
+const HIDING_TIMEOUT_MILLIS = 30_000;
 
 const app = getElement("app");
 
@@ -80,12 +82,15 @@ function queueTask(task) {
   const runTask = async () => {
     if (!session.hasSession()) return;
     const problem = "The client does not answer. If you suspended it with Ctrl+Z, type fg in its terminal.";
-    const timer = setTimeout(() => renderFailure(problem), RESPONSE_TIMEOUT_MILLIS);
+    const timers = [
+      setTimeout(() => renderFailure(problem), RESPONSE_TIMEOUT_MILLIS),
+      setTimeout(() => app.hidden || showSignedOut(problem, ""), HIDING_TIMEOUT_MILLIS),
+    ];
     try {
       if (!session.hasToken()) await session.resumeSession().then(forgetExitNotice);
       await task();
     } finally {
-      clearTimeout(timer);
+      timers.forEach(clearTimeout);
     }
   };
   lastTask = lastTask.then(runTask).catch(reportError);
@@ -106,6 +111,8 @@ function queueAction(action) {
 
 /** @param {unknown} error */
 function reportError(error) {
+  // A request can outlast the confirmation of a wipe.
+  if (!session.hasSession()) return;
   const exitNotice = findExitNotice(session.hasToken());
   if (exitNotice && (session.isLockedError(error) || !session.hasToken())) showSignedOut(exitNotice, "");
   else if (session.isLockedError(error)) showLockScreen();
@@ -361,7 +368,8 @@ function listenToButton(id, action) {
 async function startSession() {
   const code = location.hash.slice(1);
   history.replaceState(null, "", "/");
-  let reason = findExitNotice(false) ?? "This page needs a link from the client on this device.";
+  const exitNotice = findExitNotice(false);
+  let reason = exitNotice ?? "This page needs a link from the client on this device.";
   // A reload then leaves no sign of a wipe.
   if (!session.hasSession()) forgetExitNotice();
   if (code) {
@@ -370,7 +378,7 @@ async function startSession() {
     });
   }
   if (session.hasSession()) await queueAction(() => {});
-  else showSignedOut(reason);
+  else showSignedOut(reason, reason === exitNotice ? "" : "link-help");
 }
 
 async function runRefreshLoop() {
@@ -426,7 +434,10 @@ getElement("messages").addEventListener("click", ({ target }) => {
 listenToFiles(runThreadAction);
 listenToDeletions(runThreadAction);
 listenToButton("ask-lifetime", chooseLifetime);
-listenToDevice(() => queueAction(() => {}));
+listenToDevice(
+  () => queueAction(() => {}),
+  (notice) => showSignedOut(notice, ""),
+);
 getElement("dismiss-report").addEventListener("click", () => {
   setText("report-text", "");
   getElement("search").focus();

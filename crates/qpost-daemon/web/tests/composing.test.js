@@ -7,7 +7,6 @@ import {
   checkView,
   createRandomText,
   DESKTOP,
-  expectFailure,
   network,
   openClientPage,
   retryUntilSuccess,
@@ -489,13 +488,32 @@ test("neither the user nor a present recipient is offered as a further one", asy
   }
 });
 
-test("W470, expected to fail: a draft without a text keeps its recipients through a reload", async () => {
+test("a draft without a text keeps its recipients through a reload", async () => {
   const page = await openConversation("Cem");
   await addRecipient(page, "Ben");
   await waitForRefresh(page);
   await page.reload();
   await selectContact(page, "Cem");
-  await expectFailure("W470", async () => assert.equal(await page.getByText("Also to").count(), 1, "W470"));
+  assert.equal(await page.getByText("Also to").count(), 1, "W470");
+  await getEditor(page).fill("Recipients first");
+  await sendDraft(page, "Recipients first");
+  await waitForRefresh(page);
+  assert.deepEqual(await listRecipients("Recipients first"), ["Ben", "Cem"]);
+  assert.equal(await page.getByText("Also to").count(), 0);
+});
+
+test("the longest draft that the client stores can be shortened and sent", async () => {
+  const page = await openConversation("Cem");
+  await writeDraft(page, "word ".repeat(100_000));
+  await page.reload();
+  await selectContact(page, "Cem");
+  assert.equal((await getEditor(page).inputValue()).length, 500_000);
+  const [response] = await Promise.all([
+    page.waitForResponse((candidate) => candidate.request().method() === "PUT"),
+    getEditor(page).fill(`Shortened ${"word ".repeat(12_000)}`),
+  ]);
+  assert.equal(response.status(), 204, "W645");
+  await sendDraft(page, "Shortened");
 });
 
 test("a page reconnects after a passphrase change, whether or not its client was running", async () => {

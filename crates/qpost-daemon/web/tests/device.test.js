@@ -29,10 +29,14 @@ const getFocusedId = () => page.evaluate(() => document.activeElement?.id);
 
 const openSecondTab = async () => openTab(page.context(), await network.runQpost("web --dir ana"));
 
-/** An exiting client serves the reloaded page for only 1.5 s, which a busy machine can miss. */
-async function serveAssetsFromDisk() {
-  const policy =
-    (await fetch(page.url())).headers.get("Content-Security-Policy") ?? assert.fail("the page has no policy");
+const fetchPolicy = async () =>
+  (await fetch(page.url())).headers.get("Content-Security-Policy") ?? assert.fail("the page has no policy");
+
+/**
+ * An exiting client serves the reloaded page for only 1.5 s, which a busy machine can miss.
+ * @param {string} policy The client's Content-Security-Policy.
+ */
+function serveAssetsFromDisk(policy) {
   return page.context().route(
     (url) => !url.pathname.startsWith("/v1/"),
     (route) => {
@@ -144,7 +148,7 @@ test("a lock hides every tab before a suspended client answers, and reports an u
 
 test("a stopping client is not shown as one that still sends", async () => {
   let hasShownLockScreen = false;
-  await serveAssetsFromDisk();
+  await serveAssetsFromDisk(await fetchPolicy());
   await page.goBack();
   await page.context().exposeFunction("reportLockScreen", () => {
     hasShownLockScreen = true;
@@ -214,9 +218,41 @@ test("only a message that was wholly on the screen starts its timer, also after 
     await waitForRefresh(page);
     assert.ok((await listStates())[2]);
   });
-  await page.locator("#mark-read").dispatchEvent("click");
-  await page.locator("#unread").waitFor({ state: "hidden" });
   assert.deepEqual(await listStates(), [false, false, true]);
+
+  // Scrolling has marked the earlier ones as read.
+  await page.goBack();
+  for (const label of ["unread", "unseen"]) await sendToAna(`${"line\n".repeat(80)}${label}`);
+  await retryUntilSuccess(async () => assert.equal((await listStates()).length, 5));
+  await page.getByRole("button", { name: /^client0 [2-9] unread/ }).click();
+  await page.locator(".received .text", { hasText: "unseen" }).waitFor();
+  await page.locator("#mark-read").click();
+  await page.locator("#unread").waitFor({ state: "hidden" });
+  await waitForRefresh(page);
+  assert.deepEqual(await listStates(), [false, false, true, false, false]);
+});
+
+test("a lifetime is set although the contact has changed it while the dialog showed the same one", async () => {
+  const getLifetime = () => network.runQpost("disappear --dir ana client0");
+  await page.getByRole("button", { name: "Make texts and files disappear" }).click();
+  await page.getByLabel("Erase them after").selectOption("1 hour");
+  await network.runQpost("disappear --dir net/clients/client0 Ana 1d");
+  await retryUntilSuccess(async () => assert.match(await getLifetime(), /1 day/));
+  await page.getByRole("button", { name: "Set and tell them" }).click();
+  await retryUntilSuccess(async () => assert.match(await getLifetime(), /1 hour/, "S644"));
+  const ownChange = page.locator(".sent .gap", { hasText: "1 hour" });
+  assert.equal(await ownChange.textContent(), "Messages now disappear after 1 hour", "W646");
+});
+
+test("a tab hides the mail while a suspended client cannot report a lock in another browser", async () => {
+  daemon?.kill("SIGSTOP");
+  try {
+    await page.locator("#signed-out", { hasText: "The client does not answer" }).waitFor();
+    assert.doesNotMatch(await page.content(), /client0|Ana\b|unseen/);
+  } finally {
+    daemon?.kill("SIGCONT");
+  }
+  await page.locator(".received .text", { hasText: "unseen" }).waitFor();
 });
 
 test("a tab that gets no notice of the client's stop keeps no name or draft in its DOM", async () => {
@@ -254,14 +290,16 @@ test("input delays the idle lock, and polling and arriving mail do not", async (
 });
 
 test("a locked client is wiped without its passphrase, and each tab says so once", async () => {
-  const tab = await openSecondTab();
-  await serveAssetsFromDisk();
+  const [tab, policy] = [await openSecondTab(), await fetchPolicy()];
   await tab.getByRole("heading", { name: "qpost is locked" }).waitFor();
   const exit = once(/** @type {import("node:child_process").ChildProcess} */ (daemon), "exit");
   await page.getByRole("button", { name: "Wipe", exact: true }).click();
   await page.getByRole("button", { name: "Erase everything" }).click();
   assert.deepEqual(await exit, [0, null]);
   for (const view of [page, tab]) await view.getByText("This client is wiped").waitFor();
+  assert.equal(await page.locator("#link-help").isVisible(), false, "the page advises a new link");
+  // No client is left to serve the page.
+  await serveAssetsFromDisk(policy);
   await page.reload();
   await page.getByText("This page needs a link").waitFor();
   assert.ok(!existsSync(join(network.directory, "ana")));

@@ -106,3 +106,14 @@ fn send_time_does_not_follow_from_the_identifier() {
     let has_fraction = |start: f64| fractions.iter().any(|fraction| (start..start + 0.02).contains(fraction));
     assert!([0.72, 0.74, 0.76, 0.78].into_iter().all(has_fraction), "S460: {fractions:?}");
 }
+
+#[test]
+fn new_client_knows_the_length_of_a_round_from_its_first_epoch_on() {
+    let mut network = Network::new(0);
+    let admission = network.add_client();
+    network.servers.lock().directory.push(admission);
+    network.run_rounds(0.1);
+    let status = network.get_status(0);
+    assert!(status.network.is_some_and(|network| network.epoch.is_some() && network.last_saved_round.is_none()));
+    assert_eq!(status.round_millis, Some(create_parameters().round_millis), "W470");
+}
