@@ -685,8 +685,10 @@ fn start_from_v2_restart(cluster: &mut Cluster, servers: std::ops::Range<usize>)
         cluster.restart_server(server);
     }
     for disk in cluster.clients.iter().map(|&(host, _)| cluster.simulation.get_disk(host)) {
+        let bytes = disk.read_file("epoch.bin").unwrap().unwrap();
+        let (record, _tag) = bytes.split_last_chunk::<32>().unwrap();
         let (verifier, epoch, _): (ChainVerifier, Option<(Epoch, EpochStatement)>, Option<u64>) =
-            decode_record(2, &disk.read_file("epoch.bin").unwrap().unwrap()).unwrap();
+            decode_record(2, record).unwrap();
         let epoch = epoch.map(|(epoch, statement)| (Epoch { is_v3: true, ..epoch }, statement));
         disk.replace_file("epoch.bin", &encode_record(2, &(verifier, epoch))).unwrap();
     }
