@@ -23,8 +23,14 @@ A second model checked both arguments.
 **What changed.** Only the steps, so the bug stays open for servers that stop otherwise. Nobody stops early, and volunteers end their servers with SIGKILL in the announced minute. Once over a third have, the old ledger decides nothing more,
 and the others can follow at any time. The loss of all processes loses no mail.
 
-**The upgrade from 0.4.0.** Its floor keeps over 90% of the members, and absent members stay signers, so any 70% suffice however they stop. 14 of 20
-servers that got SIGTERM resumed on processes (one run). Between two thirds and 70%, the second kind of quorum is a fix that is left to try.
+**The upgrade from 0.4.0.** Its floor keeps over 90% of the members, so any 70% suffice however they stop
+(`any_70_percent_that_upgrade_from_0_4_0_decide_and_certify_however_early_they_stop`). On processes, 14 of 20 servers resumed with their mail after SIGTERM within 2 rounds, and
+within 22 (one run each). Between two thirds and 70%, two cases remain. Take 34 of 50 servers, with t = 10:
+
+- If 12 stop some rounds before the others, 0.4.0 hands over to a set in which the 34 have weight 52 of the required 53. So have the 16 late servers with 10 Byzantine ones, and no
+  release can accept the one without the other (`no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds`).
+- If they stop together, 0.4.0 removes 4, and 30 of 46 members lack one vote. A quorum of (n + t) / 2 + 1 until the first commit would be safe against t servers. It would let
+  fewer lost disks and Byzantine votes fork the ledger than are tolerated now, and was not built. The test below shows this case.
 
 **Tests.** `two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_departure` is expected to fail. The two scripts that showed the bug still do. Their successors
 send SIGKILL as the changelog says, and pass. That makes the second one equal to its own control.

@@ -9,5 +9,6 @@
 **Fix.** Once t has risen, a further join waits for the next commit unless the holders survive a crash of 30% of the members. The first join does not wait, since no commit would help it.
 
 **Test.** `join_waits_for_a_commit_if_the_holders_of_the_mailboxes_would_not_survive_a_crash_of_30_percent` shows both rules.
+The script that found it still fails: it kills five servers while the seventeenth waits, which is 31% of the members. Its successor kills 30% of the members.
 
 **Cost.** Such a join takes a round longer.

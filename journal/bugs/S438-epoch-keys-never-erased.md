@@ -17,9 +17,9 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
 
 **Tests.** These failed before: `server_that_cannot_return_erases_its_key_only_once_the_epoch_has_closed`,
 `revoked_server_erases_its_epoch_keys_whether_or_not_it_ran_during_the_revocation`, `paused_server_erases_its_key_of_a_closed_epoch`, and
-`superseded_key_is_restricted_during_a_stall_` before and after the releases. `replaced_server_erases_its_epoch_keys`,
-`paused_server_keeps_the_key_of_a_stalled_epoch_and_erases_it_later_within_its_limit` and
-`stall_restricts_a_superseded_key_with_graded_shares_and_loses_no_saved_message` cover the rest.
+`superseded_key_is_restricted_during_a_stall_` before and after the releases, `replaced_server_erases_its_epoch_keys`, and
+`stall_restricts_a_superseded_key_with_graded_shares_and_loses_no_saved_message`.
+`paused_server_keeps_the_key_of_a_stalled_epoch_and_erases_it_later_within_its_limit` shows that nothing is erased early.
 
 **Cost.** A paused server downloads one snapshot, or about ten in a month if an epoch stays open.
 
