@@ -139,12 +139,14 @@ impl SentRecords {
         self.answered_pull = (nonce, if is_first_copy { 1 } else { self.answered_pull.1 + 1 });
         self.reported_progress.take_if(|&mut (socket_count, _)| pull.socket_count > socket_count);
         let (_, progress_time) = *self.reported_progress.get_or_insert((pull.socket_count, Instant::now()));
-        let is_queued = is_overloaded && progress_time.elapsed() < STALL_AGE;
+        // A pull waits in the queues of two connections, so the records that it requests may have been acknowledged since.
+        let is_outdated = pull.received_count < self.acknowledged_count;
+        let is_queued = is_outdated || (is_overloaded && progress_time.elapsed() < STALL_AGE);
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
         self.detour.iter_mut().for_each(|detour| detour.bypasses_socket = detour.start.elapsed() >= BYPASS_DELAY);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
             let has_missed_record = self.retained.front().is_none_or(|record| record.time.elapsed() >= STALL_AGE);
-            let is_lost = has_missed_record && pull.received_count < self.bypass_end;
+            let is_lost = has_missed_record && !is_outdated && pull.received_count < self.bypass_end;
             return if is_lost { Err(NetError::RecordLost) } else { Ok(Vec::new()) };
         };
         let mut missing = self.retained.iter().skip(usize::try_from(offset).unwrap_or(usize::MAX)).peekable();
@@ -174,6 +176,35 @@ impl SentRecords {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns 200 records of 1,000 bytes, which are old enough for a detour.
+    async fn create_old_records() -> SentRecords {
+        let mut records = SentRecords::new(0);
+        (0..200).for_each(|_| _ = records.add_record(vec![0; 1000].into()));
+        tokio::time::advance(STALL_AGE).await;
+        records
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pull_for_records_that_have_been_acknowledged_since_starts_no_detour() {
+        for (acknowledged_count, expected) in [(150u16, true), (151, false)] {
+            let mut records = create_old_records().await;
+            records.free_acknowledged_records(acknowledged_count.to_be_bytes());
+            let pull = Pull { received_count: 150, socket_count: 150 };
+            records.answer_pull(ServerId(0), 1, pull, usize::MAX, false).unwrap();
+            assert_eq!(records.has_detour(), expected, "acknowledged_count is {acknowledged_count}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pull_for_records_that_have_been_acknowledged_since_reports_no_loss() {
+        for (acknowledged_count, expected) in [(10u16, true), (11, false)] {
+            let mut records = SentRecords { bypass_end: 200, ..create_old_records().await };
+            records.free_acknowledged_records(acknowledged_count.to_be_bytes());
+            let answer = records.answer_pull(ServerId(0), 1, Pull { received_count: 10, socket_count: 10 }, 0, false);
+            assert_eq!(answer.is_err(), expected, "acknowledged_count is {acknowledged_count}");
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn acknowledgement_frees_exactly_the_large_records_before_it_also_when_its_count_wraps() {
