@@ -114,3 +114,20 @@ fn snapshot_that_takes_many_retry_intervals_is_installed() {
     cluster.wait_for_height(100);
     assert_eq!(cluster.world.lock().installed_snapshot_count, 1);
 }
+
+/// The rounds leave each peer an eighth of its 4 Mbit/s. Together they could fill the link of the returning server, which takes 5 s.
+#[test]
+#[should_panic(expected = "H439")]
+fn snapshot_from_peers_with_full_links_takes_at_most_four_times_its_transfer() {
+    let mut cluster = Cluster::new(0, 10);
+    cluster.update_world(|world| world.snapshot_padding_bytes = 2 << 20);
+    cluster.simulation.crash_host(get_host(9));
+    cluster.decide_blocks(100);
+    (0..9).for_each(|peer| cluster.simulation.set_host_bandwidth(get_host(peer), NonZeroU64::new(500_000)));
+    cluster.simulation.set_host_bandwidth(get_host(9), NonZeroU64::new(4_000_000));
+    cluster.simulation.restart_host(get_host(9));
+    let start_time = cluster.simulation.get_elapsed();
+    cluster.wait_for_height(100);
+    let duration = cluster.simulation.get_elapsed() - start_time;
+    assert!(duration.as_secs() < 20, "H439: the snapshot took {duration:?}");
+}
