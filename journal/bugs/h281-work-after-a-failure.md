@@ -38,15 +38,41 @@ Simulated, with rounds of 10 s, one run each. The builds had switches for each c
 - Delaying a late shuffle until the next deadline lowered the lag a little, and let no client read sooner, in the simulation or on real processes.
 - Keeping to the declared rate under any backlog answered few further polls, and would stall networks that declare too little.
 
-## What remains of H281
+## The lost leader
 
-An overload turns probes off, so the survivors can wait four rounds for a lost leader. A probe that sends no ping, and awaits the next keep-alive on an idle link, removed that
-in two real runs. It still marked live servers during a shuffle of 18 rounds, and was taken out again. Even with it, the commits stayed 0.1 to 0.5 rounds late, and the last
-client read after 7.3 rounds in both runs, where the case allows 7. The simulated tests do not show either remainder.
+A model then traced the real case. Bursts on half-used links make pulls redundant, so most servers regarded the healthy mesh as overloaded, which turned probes off.
+Three seconds at half the rate cause the same on virtual time.
+
+| cause | fix | test |
+|---|---|---|
+| Without probes, the survivors waited 1 to 4 rounds for a lost leader. | Probes always run. The ping waits for the longest recent delay in the sockets, and its timeout grows by twice that. A busy live peer thus rarely gets one. | `mail_is_read_after_a_power_loss_of_30_percent_with_the_leader_on_links_that_have_had_queues`, `overloaded_server_finds_a_silent_peer_and_none_whose_answers_are_queued` |
+| A shuffle that 14 survivors could not commit ran to its end. | Its leader ends it once the live servers are below the commit quorum. | `shuffle_that_too_few_survivors_can_commit_ends_before_its_results` |
+| The entry into the polls waited behind two rounds of rows, and missed its quorum. | Rows have a priority of their own. | Not tested apart |
+| Each small step of the polls waited for records of 64 KiB. | A record takes at most a two-hundredth of a round, or has 4 KiB. | Not tested apart |
+
+| rounds until the last client reads | before | with the first two | with all four |
+|---|---|---|---|
+| The real case, whose limit is 7 | 7.3; 8.8 to 10.8 for an earlier tester | 6.8 and 7.0 | 5.0 and 6.0 |
+| The same on virtual time, with 18 texts | Over 8.6 | 5.9 | 4.7 |
+
+Rows at the shuffle's priority, or one byte for three, read about a round sooner in the real case. The commits then stayed 1.2 to 1.6 rounds late, so neither was kept.
+
+**Cost.** On lossy links a retransmission counts as a delay, so a probe can take up to three such delays longer. Records of 4 KiB add about 3% of headers on the slowest links.
+
+## Full links
+
+| cause | fix |
+|---|---|
+| A backlog raised the pacer's rate at once, which moved it into the link's queue, where no priority applies. | The rate rises gradually, and falls back to the declared one while the sockets show queues. |
+| A round's replies stayed queued after their clients had stopped waiting. | A server queues a twentieth of a round at a time, in the public order, and defers what is left when the next polls are due. |
+| [Outdated pulls](H660-outdated-pulls.md) doubled the traffic. | They start no detour. |
+
+With 10 servers, 24 mailboxes and two fifths of the needed rate, 4 of 15 rounds had an answered fetch without the first two fixes, 11 with the first, and 15 with both. The test is
+`polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`. **Cost.** A server that declares too little needs a few seconds to reach its rate.
 
 ## What remains of H280
 
-With a fifth of the needed link rate, or with processors as slow, a shuffle has three cells per mailbox and takes about ten rounds, during which no fetch is answered.
+With a fifth of the needed link rate, or with processors as slow, a shuffle has three cells per mailbox and takes about ten rounds, in most of which no fetch is answered.
 `polls_are_answered_in_every_round_on_links_with_a_fifth_of_the_needed_rate` is expected to fail. A smaller shuffle was designed, and not built:
 
 | design | obstacle |
@@ -55,6 +81,11 @@ With a fifth of the needed link rate, or with processors as slow, a shuffle has 
 | Shuffle one cell per mailbox | The others become overdue, and their members then forward whole graded shares at each attempt. |
 | Refuse a second pending submission | A commit during the clients' send times splits them into two groups that stay apart. |
 | Accept only the first round after a late commit | It keeps all clients together, but needs the lateness on the ledger, and would also refuse cells after a short outage. |
+
+None of these answered every round at a fifth of the rate: the highest priority for the poll attempts or for the mailboxes, one byte for three, no repeated mailboxes, and a rate
+down to 70% of the declared one. The steps of the polls still took seconds each, so an attempt outlasted a round. The lower rate also made slow shuffles time out.
+
+No rule can commit cells in every round of any overload. Each commit refreshes all mailboxes and shuffles a cell of every online one, and those bytes alone can exceed a round.
 
 The runs with 1,000 servers were not repeated.
 

@@ -15,6 +15,11 @@ pub trait Channel: Send {
     /// Tests whether `servers` still run. By default, the transport cannot.
     fn probe_servers(&self, _servers: &ServerSet) {}
 
+    /// Returns whether `server` has sent nothing since the latest such test started.
+    fn is_probe_unanswered(&self, _server: ServerId) -> bool {
+        false
+    }
+
     /// Returns the connected servers that have sent nothing since they failed such a test.
     fn get_unresponsive_servers(&self) -> ServerSet {
         ServerSet::default()

@@ -87,6 +87,8 @@ pub struct Session<C> {
     pub(crate) required_holders: (ServerSet, usize),
     /// A layer with fewer receivers fails.
     pub(crate) min_receiver_count: usize,
+    /// The fewest live participants with which the attempt can succeed.
+    pub(crate) min_live_count: usize,
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
@@ -127,6 +129,7 @@ impl<C: Channel> Session<C> {
             unresponsive_servers: ServerSet::default(),
             required_holders: Default::default(),
             min_receiver_count: 0,
+            min_live_count: 0,
             convicted: ServerSet::default(),
             trace: Vec::new(),
             computation_start: Instant::now(),
@@ -182,6 +185,12 @@ impl<C: Channel> Session<C> {
     /// then ends early.
     pub fn require_receivers(&mut self, count: usize) {
         (self.config.quorum, self.min_receiver_count) = (count, count);
+    }
+
+    /// Makes the leader end the attempt once fewer than `count` participants are connected and responsive. Unlike
+    /// [`Self::require_receivers`], it lets servers be late for a layer.
+    pub fn require_live_servers(&mut self, count: usize) {
+        self.min_live_count = count;
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

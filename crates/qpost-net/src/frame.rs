@@ -38,13 +38,16 @@ pub enum Priority {
     Urgent = 3,
     /// The default.
     Normal = 0,
+    /// Transfers that may be delayed, but that background work waits for.
+    BelowNormal = 4,
     /// Work that may be delayed.
     Background = 1,
     /// Large transfers.
     Bulk = 2,
 }
 
-pub(crate) const PRIORITIES: [Priority; 4] = [Priority::Urgent, Priority::Normal, Priority::Background, Priority::Bulk];
+pub(crate) const PRIORITIES: [Priority; 5] =
+    [Priority::Urgent, Priority::Normal, Priority::BelowNormal, Priority::Background, Priority::Bulk];
 
 struct QueuedFrame {
     /// `None` once the header is encoded.
@@ -87,12 +90,14 @@ impl FrameEncoder {
 
     /// Returns the plaintext of the next record, or `None` if no frame is queued.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
-        PRIORITIES.into_iter().find_map(|priority| self.pop_priority_plaintext(priority))
+        PRIORITIES.into_iter().find_map(|priority| self.pop_priority_plaintext(priority, MAX_PLAINTEXT_BYTES))
     }
 
-    /// Returns the plaintext of the next record of `priority`, or `None` if it has no frame queued.
-    pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority) -> Option<Vec<u8>> {
-        let max_bytes = if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES };
+    /// Returns the plaintext of the next record of `priority`, or `None` if it has no frame queued. It has at most `max_bytes`,
+    /// which must exceed a frame's header.
+    pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority, max_bytes: usize) -> Option<Vec<u8>> {
+        let max_bytes =
+            max_bytes.min(if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES });
         let queue = Some(&mut self.queues[priority as usize]).filter(|queue| !queue.is_empty())?;
         let mut plaintext = Vec::with_capacity(self.queued_bytes[priority as usize].min(max_bytes) + TRAILER_BYTES);
         plaintext.push(priority as u8);

@@ -70,7 +70,7 @@ pub struct Timeouts {
     pub heartbeat: Duration,
     /// The silence after which a connection between servers is closed.
     pub idle_connection: Duration,
-    /// The longest that pacing delays a message. A larger backlog is sent above the link's rate, and loses packets.
+    /// The longest that pacing delays a message if the link carries more than its declared rate.
     pub pacing: Duration,
 }
 

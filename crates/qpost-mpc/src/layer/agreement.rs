@@ -23,8 +23,6 @@ use crate::{Channel, MpcError, Session, Step, Timeouts};
 
 /// The straggler timeouts without a dealing or a decision after which the reserves deal although they hold a quorum.
 const UNDECIDED_TIMEOUT_COUNT: u32 = 3;
-/// Those after which a server tests whether the leader still runs.
-const LEADER_PROBE_TIMEOUT_COUNT: u32 = 2;
 
 /// One server's state in the exchange.
 pub(super) struct Agreement<'a, 'b> {
@@ -145,6 +143,11 @@ impl<'a, 'b> Agreement<'a, 'b> {
             let candidates = session.config.participants.difference(&plan.skipped);
             Quorum::from_count(&candidates, plan.min_receiver_count)
                 .require_available(plan.step, &candidates.difference(departed))?;
+            if self.leader.is_some() {
+                let participants = &session.config.participants;
+                let live_servers = participants.difference(departed).difference(&session.unresponsive_servers);
+                Quorum::from_count(participants, session.min_live_count).require_available(plan.step, &live_servers)?;
+            }
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
             // Nobody continues without the leader, so it needs no majority to end the attempt.
             if wakeup == Wakeup::Timeout || (self.leader.is_some() && wait.has_voted()) {
@@ -259,15 +262,20 @@ impl<'a, 'b> Agreement<'a, 'b> {
         }
     }
 
-    /// Probes the leader after a stall, and one straggler timeout later all participants, since it may not have failed alone.
+    /// Probes the leader after a stall. If it has not answered one straggler timeout later, it may not have failed alone, so all
+    /// participants follow. They do so one timeout later in any case.
     fn probe_servers<C: Channel>(&mut self, session: &Session<C>, wait: &Wait) {
-        let Timeouts { tick, straggler, .. } = session.config.timeouts;
+        let (Timeouts { tick, straggler, .. }, leader) = (session.config.timeouts, session.config.leader);
+        let is_due = |delay, time| (time..time + tick).contains(&delay);
         match self.leader_probe_time.map(|time| wait.get_elapsed() - time) {
-            None if wait.get_stalled_time() >= LEADER_PROBE_TIMEOUT_COUNT * straggler => {
+            None if wait.get_stalled_time() >= straggler => {
                 self.leader_probe_time = Some(wait.get_elapsed());
-                session.channel.probe_servers(&ServerSet::from_iter([session.config.leader]));
+                session.channel.probe_servers(&ServerSet::from_iter([leader]));
             }
-            Some(delay) if (straggler..straggler + tick).contains(&delay) => {
+            Some(delay)
+                if (is_due(delay, straggler) && session.channel.is_probe_unanswered(leader))
+                    || is_due(delay, 2 * straggler) =>
+            {
                 session.channel.probe_servers(&session.config.participants);
             }
             _ => {}

@@ -90,7 +90,8 @@ async fn write_frames(
     };
     let write_records = |priority| async move {
         loop {
-            let (plaintext, later_bytes) = queue.wait_for_plaintext(priority).await;
+            let (plaintext, later_bytes) =
+                queue.wait_for_plaintext(priority, || shared.pacer.get_max_record_bytes()).await;
             recovery.liveness.wait_until_responsive().await;
             shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
             write_record(plaintext).await?;
@@ -112,6 +113,7 @@ async fn write_frames(
         result = write_probes => result,
         result = write_records(Priority::Urgent) => result,
         result = write_records(Priority::Normal) => result,
+        result = write_records(Priority::BelowNormal) => result,
         result = write_records(Priority::Background) => result,
         result = write_records(Priority::Bulk) => result,
         result = flush_during_detour => result,

@@ -214,7 +214,7 @@ impl Mesh {
         let tasks = [
             tokio::spawn(listener::run_listener(shared.clone(), listener, inbound_sender)).abort_handle(),
             tokio::spawn(shared.pacer.clone().release_waiters(own_id)).abort_handle(),
-            tokio::spawn(overload::run_overload_extension(shared.clone())).abort_handle(),
+            tokio::spawn(overload::run_congestion_control(shared.clone())).abort_handle(),
             tokio::spawn(probe::run_probes(shared.clone())).abort_handle(),
         ];
         let owner = MeshOwner { shared, local_address, _tasks: tasks.map(AbortOnDrop) };
@@ -345,9 +345,10 @@ impl Mesh {
         }
     }
 
-    /// Pings `peers`, unless the mesh is overloaded. If over a twentieth of all peers are late to answer, it pings the others too.
+    /// Pings `peers`, with a timeout that allows for the queues of the sockets. If over a twentieth of all peers are late to answer,
+    /// it pings the others too.
     pub fn probe_peers(&self, peers: &ServerSet) {
-        if !peers.is_empty() && !self.is_overloaded() {
+        if !peers.is_empty() {
             self.0.shared.probes.request_probes(peers);
         }
     }
@@ -356,6 +357,11 @@ impl Mesh {
     /// queued until they do. [`Self::watch_connected`] is notified of each addition.
     pub fn get_unresponsive_peers(&self) -> ServerSet {
         self.0.shared.probes.get_unresponsive_peers()
+    }
+
+    /// Returns whether `peer` has sent nothing since its latest probe started.
+    pub fn is_probe_unanswered(&self, peer: ServerId) -> bool {
+        self.0.shared.get_recovery(peer).is_some_and(|recovery| recovery.liveness.awaits_answer())
     }
 
     /// Returns whether pulls and timestamps show that the frames of over a third of the peers are late because of queues.
@@ -391,6 +397,11 @@ impl Mesh {
         let mut delays = Vec::from_iter(connected.map(|peer| peer.queue.get_delay(priority)));
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Like [`Self::get_queued_bytes`], for the frames of `priority`.
+    pub fn get_priority_bytes(&self, peer: ServerId, priority: Priority) -> usize {
+        self.0.shared.peers.read().get(&peer).map_or(0, |peer| peer.queue.get_priority_bytes(priority))
     }
 
     /// Returns the bytes that wait to be written to `peer`, so that a producer can pace itself.

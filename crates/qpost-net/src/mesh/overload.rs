@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::peer::Path;
+use crate::recovery::QueueDelays;
 
 /// An overload lasts for this many idle timeouts. One that recurs sooner after its end multiplies its duration by as much.
 const OVERLOAD_IDLE_TIMEOUTS: u32 = 4;
@@ -98,12 +99,24 @@ impl OverloadDetector {
 }
 
 impl Shared {
-    fn has_queued_sockets(&self) -> bool {
+    /// Returns the highest value of `measure` that the sockets of over a third of the peers reach, or else the default.
+    fn measure_sockets<T: Copy + Default + Ord>(&self, measure: impl Fn(&QueueDelays) -> T) -> T {
         let peers = self.peers.read();
         // The relay of a tunnel can delay its records.
         let direct_peers = peers.values().filter(|peer| peer.queue.get_path() == Some(Path::Direct));
         let connections = direct_peers.filter_map(|peer| peer.queue.get_recovery());
-        3 * connections.filter(|recovery| recovery.delays.lock().is_queued()).count() > peers.len()
+        let mut values = Vec::from_iter(connections.map(|recovery| measure(&recovery.delays.lock())));
+        values.sort_unstable_by(|a, b| b.cmp(a));
+        values.get(peers.len() / 3).copied().unwrap_or_default()
+    }
+
+    fn has_queued_sockets(&self) -> bool {
+        self.measure_sockets(QueueDelays::is_queued)
+    }
+
+    /// Returns how long recent records have waited for links and processors after they were written.
+    pub(super) fn measure_socket_delay(&self) -> Duration {
+        self.measure_sockets(QueueDelays::get_longest_delay)
     }
 
     pub(super) fn record_pulled_copy(&self, copy: PulledCopy) {
@@ -115,8 +128,17 @@ impl Shared {
     }
 }
 
+/// Limits the pacer's rate under a backlog by the delays of the received records, whose senders have a similar backlog. It never returns.
+async fn run_rate_control(shared: &Shared) {
+    let wait_for_feedback = || async {
+        tokio::time::sleep(2 * get_max_queue_delay(shared.get_idle_timeout())).await;
+        shared.measure_sockets(QueueDelays::has_long_queue)
+    };
+    shared.pacer.adjust_rate_limit(wait_for_feedback).await;
+}
+
 /// Extends each overload while the sockets show queues. It never returns.
-pub(super) async fn run_overload_extension(shared: Arc<Shared>) {
+async fn run_overload_extension(shared: &Shared) {
     loop {
         let timeout_changed = shared.idle_timeout_changed.notified();
         _ = tokio::time::timeout(shared.get_idle_timeout() / 3, timeout_changed).await;
@@ -125,6 +147,11 @@ pub(super) async fn run_overload_extension(shared: Arc<Shared>) {
             shared.relaying.lock().overload.renew_overload(idle_timeout);
         }
     }
+}
+
+/// Runs all reactions to the queues of the sockets. It never returns.
+pub(super) async fn run_congestion_control(shared: Arc<Shared>) {
+    tokio::join!(biased; run_overload_extension(&shared), run_rate_control(&shared));
 }
 
 #[cfg(test)]

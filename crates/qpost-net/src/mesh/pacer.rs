@@ -29,14 +29,21 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
 /// The bytes of the highest waiting priority for each byte of a lower one. See journal/bugs/h281-work-after-a-failure.md.
 const PRIORITY_RATIO: i64 = 7;
+/// A record takes at most [`Pacing::max_delay`] divided by this, since each step of a lower priority waits for a few of them.
+const RECORDS_PER_MAX_DELAY: f64 = 100.0;
+/// Shorter records would mostly carry headers.
+const MIN_RECORD_LIMIT_BYTES: usize = 4 << 10;
+/// The factors on [`PacerState::max_rate_factor`] at each adjustment without and with queues in the sockets.
+const RATE_INCREASE: f64 = 1.1;
+const RATE_DECREASE: f64 = 0.85;
 
 /// The rate at which a mesh writes.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
     /// The rate for all peers together. It must not be 0.
     pub bytes_per_second: u64,
-    /// The rate rises if the queued bytes would take longer than this, so that pacing alone never causes a timeout. Bulk
-    /// frames do not count: above the rate of the link, they would fill its queue ahead of all other frames.
+    /// The rate rises if the queued bytes would take longer than this, as far as the sockets show no queues. Bulk frames do not
+    /// count: above the rate of the link, they would fill its queue ahead of all other frames.
     pub max_delay: Duration,
 }
 
@@ -73,6 +80,8 @@ struct PacerState {
     classes: [Class; PRIORITIES.len()],
     /// The sum over all waiters.
     queued_bytes: usize,
+    /// The highest factor on the declared rate. `None` is no limit.
+    max_rate_factor: Option<f64>,
 }
 
 impl PacerState {
@@ -104,6 +113,12 @@ impl PacerState {
         Some(waiter.record_bytes)
     }
 
+    /// Returns the factor on the rate with which the queued bytes would take [`Pacing::max_delay`].
+    fn compute_needed_factor(&self) -> f64 {
+        let count_bytes = |pacing: Pacing| pacing.max_delay.as_secs_f64() * pacing.bytes_per_second as f64;
+        self.pacing.map_or(0.0, |pacing| self.queued_bytes as f64 / count_bytes(pacing))
+    }
+
     /// Returns the least delay of a record to `peer` that has waited behind `preceding_bytes`.
     fn find_peer_delay(&self, peer: ServerId, preceding_bytes: u64) -> Option<Duration> {
         let seconds = preceding_bytes as f64 / (*self.peer_rates.get(&peer)?).max(1) as f64;
@@ -115,6 +130,8 @@ impl PacerState {
 pub(super) struct Pacer {
     state: Mutex<PacerState>,
     has_waiter: Notify,
+    /// Signals that a backlog needs more than the rate.
+    has_backlog: Notify,
 }
 
 impl Pacer {
@@ -130,6 +147,27 @@ impl Pacer {
     pub(super) fn estimate_duration(&self, byte_count: usize) -> Duration {
         let get_duration = |pacing: Pacing| Duration::from_secs_f64(byte_count as f64 / pacing.bytes_per_second as f64);
         self.state.lock().pacing.map_or(Duration::ZERO, get_duration)
+    }
+
+    /// Returns the most bytes of a record's plaintext.
+    pub(super) fn get_max_record_bytes(&self) -> usize {
+        let state = self.state.lock();
+        let Some(Pacing { bytes_per_second, max_delay }) = state.pacing else { return usize::MAX };
+        let rate = bytes_per_second as f64 * state.max_rate_factor.unwrap_or(1.0);
+        ((rate * max_delay.as_secs_f64() / RECORDS_PER_MAX_DELAY) as usize).max(MIN_RECORD_LIMIT_BYTES)
+    }
+
+    /// Lets a backlog raise the rate only as far as the links carry it. Beyond that their own queues would grow, in which no priority
+    /// overtakes another. `wait_for_feedback` precedes each adjustment, and returns whether there are such queues. It never returns.
+    pub(super) async fn adjust_rate_limit<F: Future<Output = bool>>(&self, wait_for_feedback: impl Fn() -> F) {
+        let mut factor = 1.0;
+        loop {
+            self.state.lock().max_rate_factor = Some(factor);
+            self.has_backlog.notified().await;
+            let has_queues = wait_for_feedback().await;
+            let max_factor = self.state.lock().compute_needed_factor().max(factor);
+            factor = (factor * if has_queues { RATE_DECREASE } else { RATE_INCREASE }).clamp(1.0, max_factor);
+        }
     }
 
     pub(super) fn exempt_next_records(&self) {
@@ -180,8 +218,14 @@ impl Pacer {
         loop {
             let next = {
                 let mut state = self.state.lock();
-                if let Some(Pacing { bytes_per_second, max_delay }) = state.pacing {
-                    rate = rate.max(bytes_per_second as f64).max(state.queued_bytes as f64 / max_delay.as_secs_f64());
+                if let Some(Pacing { bytes_per_second, .. }) = state.pacing {
+                    let needed_factor = state.compute_needed_factor();
+                    let (declared_rate, max_factor) =
+                        (bytes_per_second as f64, state.max_rate_factor.unwrap_or(f64::INFINITY));
+                    rate = rate.max(needed_factor.max(1.0) * declared_rate).min(max_factor * declared_rate);
+                    if needed_factor > 1.0 || rate > declared_rate {
+                        self.has_backlog.notify_one();
+                    }
                 }
                 state.release_waiter(&mut cursors)
             };
@@ -204,6 +248,8 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     /// Returns each of 10 peers with the virtual milliseconds at which its record of 1,000 bytes is released.
@@ -291,6 +337,26 @@ mod tests {
                 .map(|peer| pacer.wait_for_turn(ServerId(peer), Priority::Normal, 1000 - RECORD_OVERHEAD_BYTES, 0));
             futures::future::join_all(waits).await;
             assert_eq!(start.elapsed().as_millis(), expected_millis);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_raises_the_rate_only_while_the_sockets_have_no_queues() {
+        for (has_queues, expected_seconds) in [(true, 99..=100), (false, 10..=13)] {
+            let (pacer, start) = (Arc::new(Pacer::default()), Instant::now());
+            pacer.set_pacing(Pacing { bytes_per_second: 10_000, max_delay: Duration::from_secs(10) });
+            let (adjusted, feedback_delay) = (pacer.clone(), Duration::from_millis(100));
+            let wait_for_feedback = move || tokio::time::sleep(feedback_delay).map(move |()| has_queues);
+            tokio::spawn(async move { adjusted.adjust_rate_limit(wait_for_feedback).await });
+            tokio::spawn(pacer.clone().release_waiters(ServerId(0)));
+            let write_record =
+                |peer| pacer.wait_for_turn(ServerId(peer), Priority::Normal, 1000 - RECORD_OVERHEAD_BYTES, 0);
+            futures::future::join_all((1..=1000).map(write_record)).await;
+            assert!(
+                expected_seconds.contains(&start.elapsed().as_secs()),
+                "{:?} with has_queues {has_queues}",
+                start.elapsed()
+            );
         }
     }
 

@@ -63,6 +63,10 @@ impl SendQueue {
         self.state.lock().encoder.get_queued_bytes()
     }
 
+    pub(super) fn get_priority_bytes(&self, priority: Priority) -> usize {
+        self.state.lock().encoder.get_priority_bytes(priority)
+    }
+
     /// Returns how long the oldest unwritten frame of `priority` has waited.
     pub(super) fn get_delay(&self, priority: Priority) -> Duration {
         self.state.lock().record_push_times[priority as usize].map_or(Duration::ZERO, |time| time.elapsed())
@@ -108,14 +112,18 @@ impl SendQueue {
         self.has_work[Priority::Normal as usize].notify_one();
     }
 
-    /// Returns the plaintext of the next record of `priority`, and the bytes of that priority behind it.
-    pub(super) async fn wait_for_plaintext(&self, priority: Priority) -> (Vec<u8>, usize) {
+    /// Returns the plaintext of the next record of `priority`, of at most `get_max_bytes`, and the bytes of that priority behind it.
+    pub(super) async fn wait_for_plaintext(
+        &self,
+        priority: Priority,
+        get_max_bytes: impl Fn() -> usize,
+    ) -> (Vec<u8>, usize) {
         self.wait_for_state(&self.has_work[priority as usize], |state| {
             state.record_push_times[priority as usize] = state.encoder.get_first_push_time(priority);
             let keep_alive =
                 (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
             Some((
-                state.encoder.pop_priority_plaintext(priority).or(keep_alive)?,
+                state.encoder.pop_priority_plaintext(priority, get_max_bytes()).or(keep_alive)?,
                 state.encoder.get_priority_bytes(priority),
             ))
         })

@@ -14,6 +14,8 @@ pub(crate) type Timestamp = [u8; 4];
 const INTERVAL_COUNT: usize = 6;
 /// A socket is *queued* if more than one in this many of its records are delayed.
 const RECORDS_PER_DELAYED_RECORD: usize = 4;
+/// A queue is *long* if records wait in it for longer. A lower value would leave the link partly idle.
+const LONG_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default)]
 struct Interval {
@@ -21,12 +23,15 @@ struct Interval {
     min_difference_millis: Option<i32>,
     record_count: u32,
     delayed_count: u32,
+    longest_delay: Duration,
 }
 
 pub(crate) struct QueueDelays {
     start: Instant,
     /// A record is *delayed* if it waited for longer than this.
     pub(crate) max_delay: Duration,
+    /// The time in queues of the latest record.
+    latest_delay: Duration,
     first_difference_millis: Option<u32>,
     /// The latest first.
     intervals: [Interval; INTERVAL_COUNT],
@@ -35,7 +40,13 @@ pub(crate) struct QueueDelays {
 impl QueueDelays {
     pub(super) fn new() -> Self {
         let intervals = Default::default();
-        Self { start: Instant::now(), max_delay: Duration::MAX, first_difference_millis: None, intervals }
+        Self {
+            start: Instant::now(),
+            max_delay: Duration::MAX,
+            latest_delay: Duration::ZERO,
+            first_difference_millis: None,
+            intervals,
+        }
     }
 
     /// Returns the timestamp of a record that this end writes now.
@@ -51,14 +62,26 @@ impl QueueDelays {
         let (current, delay) = (&mut self.intervals[0], Duration::from_millis(difference.abs_diff(base).into()));
         current.min_difference_millis =
             Some(current.min_difference_millis.map_or(difference, |min| min.min(difference)));
+        current.longest_delay = current.longest_delay.max(delay);
         current.record_count = current.record_count.saturating_add(1);
         current.delayed_count = current.delayed_count.saturating_add((delay > self.max_delay).into());
+        self.latest_delay = delay;
     }
 
     /// Starts the next interval between checks, and forgets the oldest.
     pub(crate) fn start_interval(&mut self) {
         self.intervals.rotate_right(1);
         self.intervals[0] = Interval::default();
+    }
+
+    /// Returns the longest time in queues of the remembered records.
+    pub(crate) fn get_longest_delay(&self) -> Duration {
+        self.intervals.iter().map(|interval| interval.longest_delay).max().unwrap_or_default()
+    }
+
+    /// Returns whether the latest record has waited in a long queue.
+    pub(crate) fn has_long_queue(&self) -> bool {
+        self.latest_delay > LONG_QUEUE_DELAY
     }
 
     pub(crate) fn is_queued(&self) -> bool {

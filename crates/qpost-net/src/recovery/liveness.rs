@@ -26,6 +26,11 @@ pub(crate) struct Liveness {
 }
 
 impl Liveness {
+    /// Makes the next arrival count as an answer, without sending a ping.
+    pub(crate) fn await_arrival(&self) {
+        self.state.lock().awaits_answer = true;
+    }
+
     pub(crate) fn request_ping(&self) {
         let state = &mut *self.state.lock();
         (state.awaits_answer, state.needs_ping) = (true, true);

@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use snow::StatelessTransportState;
 use tokio::sync::Notify;
 
-use self::delays::{QueueDelays, Timestamp};
+pub(crate) use self::delays::QueueDelays;
+use self::delays::Timestamp;
 use self::liveness::Liveness;
 use self::received::ReceivedRecords;
 pub(crate) use self::sent::Route;

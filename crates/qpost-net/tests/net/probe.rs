@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use qpost_net::Pacing;
 use qpost_protocol::{ServerId, ServerSet};
-use qpost_simulation::HostId;
+use qpost_simulation::{HostId, ProcessingTime};
 
 use crate::cluster::{Cluster, SECOND};
 
@@ -61,4 +61,33 @@ fn peers_that_find_each_other_unresponsive_exchange_frames_after_a_pull() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.take_deliveries(), [(0, 1, 0, Bytes::new())]);
     assert!([0, 1].iter().all(|&index| cluster.get_mesh(index).get_unresponsive_peers().is_empty()));
+}
+
+#[test]
+fn overloaded_server_finds_a_silent_peer_and_none_whose_answers_are_queued() {
+    let mut cluster = Cluster::start_connected(0, 8);
+    (0..8).for_each(|server| cluster.get_mesh(server).set_idle_timeout(SECOND * 10));
+    let time = ProcessingTime { per_message: SECOND / 5, ..Default::default() };
+    cluster.simulation.set_host_processing_time(HostId(0), time);
+    let is_overloaded = |cluster: &mut Cluster| {
+        // Only the host's tasks read the virtual clock.
+        let mesh = cluster.get_mesh(0);
+        cluster.simulation.run_task(HostId(0), SECOND, |_| async move { mesh.is_overloaded() }).unwrap()
+    };
+    for _ in 0..5 {
+        (1..8).for_each(|source| cluster.get_mesh(source).send(ServerId(0), 0, Bytes::from_static(b"frame")));
+        cluster.run_for(SECOND * 3 / 10);
+        (1..8).for_each(|source| cluster.get_mesh(0).pull_frames(ServerId(source)));
+        cluster.run_for(SECOND * 37 / 10);
+    }
+    cluster.simulation.pause_host(HostId(1));
+    cluster.run_for(SECOND * 5);
+    cluster.get_mesh(0).probe_peers(&(1..8).map(ServerId).collect());
+    let mut marked_peers = ServerSet::default();
+    for _ in 0..200 {
+        cluster.run_for(SECOND / 10);
+        marked_peers = marked_peers.union(&cluster.get_mesh(0).get_unresponsive_peers());
+    }
+    assert!(is_overloaded(&mut cluster), "the mesh is not overloaded");
+    assert_eq!(marked_peers, ServerSet::from_iter([ServerId(1)]));
 }

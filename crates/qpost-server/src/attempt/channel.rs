@@ -66,6 +66,10 @@ impl Channel for AttemptChannel<'_> {
         self.attempt.context.mesh.probe_peers(servers);
     }
 
+    fn is_probe_unanswered(&self, server: ServerId) -> bool {
+        self.attempt.context.mesh.is_probe_unanswered(server)
+    }
+
     fn get_unresponsive_servers(&self) -> ServerSet {
         self.attempt.context.mesh.get_unresponsive_peers()
     }

@@ -66,8 +66,9 @@ impl Topic {
             // Behind a late shuffle, acknowledgements would be late, and clients would add spare gateways.
             Self::Relay => Priority::Urgent,
             Self::Reply => Priority::Bulk,
-            // Polls, mailboxes and the next commit wait for the rows, so those must not wait for the polls.
-            Self::Rows | Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
+            // Polls, mailboxes and the next commit wait for the rows. In one queue with them, the entry into an attempt would wait too.
+            Self::Rows => Priority::BelowNormal,
+            Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
             _ => Priority::Normal,
         }
     }

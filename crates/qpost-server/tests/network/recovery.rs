@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::codec::encode;
 use qpost_protocol::{ClientId, Round, ServerId};
-use qpost_server::Observer;
+use qpost_server::{Observer, Phase};
+use qpost_simulation::{HostId, ProcessingTime, Simulation};
 
-use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::cluster::{Cluster, ClusterOptions, ROUND, Server};
 use crate::timeline::get_commit_delay;
 
 /// The promised rounds after a fault within which new mail is read.
@@ -78,6 +79,88 @@ fn mail_is_read_after_a_power_loss_of_30_percent_during_a_shuffle() {
 #[test]
 fn late_shuffles_after_a_power_loss_leave_the_polls_a_part_of_the_links() {
     assert_mail_is_read_after_power_loss(2, 0..6, 11.2);
+}
+
+/// Three seconds at half the rate make the servers regard the mesh as overloaded, as the bursts on real half-used links do.
+#[test]
+fn mail_is_read_after_a_power_loss_of_30_percent_with_the_leader_on_links_that_have_had_queues() {
+    let mut cluster = start_cluster(1, 20, 36);
+    limit_links(&mut cluster, 5);
+    for (time, bits_per_second) in [(9.1, 2_500_000), (9.4, 5_000_000)] {
+        run_until_round_time(&mut cluster, time);
+        set_bandwidth(&mut cluster, NonZeroU64::new(bits_per_second));
+    }
+    run_until_round_time(&mut cluster, 10.35);
+    (7..13).for_each(|server| cluster.simulation.pause_host(cluster.servers[server].host));
+    send_six_texts(&mut cluster);
+    cluster.assert_all_read(RESUMPTION_ROUNDS);
+    let has_lost_leader =
+        |server: &Server| server.log.lock().abort_reasons.iter().any(|reason| reason.starts_with("leader 7 "));
+    assert!(cluster.servers.iter().any(has_lost_leader), "server 7 has not led the shuffle");
+}
+
+/// 60 servers have wide lanes and whole rows, like 500. Both fall back when `stop_host` stops `servers` during a shuffle, which
+/// enlarges the work. The messages of a healthy round take about half of each processor.
+fn assert_mail_is_read_after_loss_in_large_network(servers: Range<usize>, stop_host: fn(&mut Simulation, HostId)) {
+    let mut cluster = start_cluster(1, 60, 12);
+    let time = ProcessingTime { per_message: Duration::from_millis(3), ..Default::default() };
+    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
+    run_until_round_time(&mut cluster, 5.15);
+    servers.for_each(|server| stop_host(&mut cluster.simulation, cluster.servers[server].host));
+    send_six_texts(&mut cluster);
+    cluster.assert_all_read(RESUMPTION_ROUNDS);
+}
+
+#[test]
+fn mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers() {
+    assert_mail_is_read_after_loss_in_large_network(48..60, Simulation::power_off_host);
+}
+
+#[test]
+fn mail_is_read_after_a_crash_of_30_percent_of_60_busy_servers() {
+    assert_mail_is_read_after_loss_in_large_network(42..60, Simulation::crash_host);
+}
+
+/// Records the index of each shuffle attempt that deals its results.
+struct ResultRecorder(Arc<Mutex<Vec<u8>>>);
+
+impl Observer for ResultRecorder {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.0.lock().extend(find_shuffle_attempt(payload).filter(|_| step == "results").map(|id| id.2));
+    }
+}
+
+/// The 14 survivors include the leader, and pass every layer. A commit of 20 participants needs 15 holders.
+#[test]
+fn shuffle_that_too_few_survivors_can_commit_ends_before_its_results() {
+    let mut cluster = start_cluster(1, 20, 2);
+    run_until_round_time(&mut cluster, 9.9);
+    let (log, indices) = (cluster.servers[0].log.clone(), Arc::<Mutex<Vec<u8>>>::default());
+    cluster
+        .servers
+        .iter()
+        .for_each(|server| *server.interceptor.lock() = Some(Box::new(ResultRecorder(indices.clone()))));
+    cluster.simulation.run_until(ROUND, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+    cluster.crash_servers(14..20);
+    run_until_round_time(&mut cluster, 10.9);
+    assert_eq!(log.lock().commits.last(), Some(&(9, 2)));
+    assert!(!indices.lock().contains(&0), "the first attempt has dealt its results");
+    let has_ended_attempt =
+        |server: &Server| server.log.lock().abort_reasons.iter().any(|reason| reason.contains("needs 15"));
+    assert!(cluster.servers.iter().any(has_ended_attempt), "the leader has not survived");
+}
+
+/// Each shuffle has three cells per mailbox, and takes about five rounds. The replies to all fetches would take half of the link.
+#[test]
+fn polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate() {
+    let mut cluster = start_cluster(1, 10, 24);
+    limit_links(&mut cluster, 2);
+    run_until_round_time(&mut cluster, 24.0);
+    let unanswered_rounds = list_unanswered_rounds(&cluster, 8..21);
+    assert!(
+        unanswered_rounds.windows(2).all(|pair| pair[0] + 1 < pair[1]),
+        "unanswered_rounds is {unanswered_rounds:?}"
+    );
 }
 
 /// The shuffles run without a pause, and each takes over two rounds.

@@ -45,7 +45,6 @@ fn power_loss_of_a_fifth_delays_one_commit_by_a_probe_more_than_their_crash() {
 }
 
 #[test]
-#[should_panic(expected = "T492")]
 fn power_loss_of_a_fifth_with_the_leader_delays_a_commit_by_at_most_a_second_more_than_their_crash() {
     let [crash_millis, _] = measure_commit_millis(55, false, Simulation::crash_host);
     let [silent_millis, _] = measure_commit_millis(55, true, Simulation::power_off_host);

@@ -50,19 +50,20 @@ fn backlog_of_many_epochs_is_delivered() {
 /// With one lane, resharing 300 mailboxes takes 18 rounds at 1 Mbit/s. Some connections then carry nothing for a whole round.
 #[test]
 fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
-    assert_slow_commit(122, 20);
-    assert_slow_commit(300, 25);
+    assert_slow_commit(2, 122, 20);
+    assert_slow_commit(2, 300, 22);
 }
 
+/// The transfers need about 19.4 rounds, so a single seed can pass.
 #[test]
 #[should_panic(expected = "no submission was committed")]
 fn slow_shuffle_of_300_mailboxes_commits_within_20_rounds() {
-    assert_slow_commit(300, 20);
+    (2..10).for_each(|seed| assert_slow_commit(seed, 300, 20));
 }
 
-fn assert_slow_commit(client_capacity: u16, round_count: u32) {
+fn assert_slow_commit(seed: u64, client_capacity: u16, round_count: u32) {
     let changes = ParameterChanges { client_capacity: Some(client_capacity.into()), ..Default::default() };
-    let mut cluster = Cluster::start_network(2, 10, changes);
+    let mut cluster = Cluster::start_network(seed, 10, changes);
     crate::publication::save_message_and_leave(&mut cluster);
     cluster.stop_client(1);
     cluster.crash_servers(0..10);

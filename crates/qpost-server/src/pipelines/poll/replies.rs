@@ -103,13 +103,17 @@ pub struct WithheldShare {
 /// By round, pads, gateway and client.
 pub type WithheldShares = BTreeMap<(Round, PadSet, ServerId, ClientId), WithheldShare>;
 
-fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) {
+/// Returns the bytes of the message.
+fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) -> usize {
     let step = if matches!(shares.kind, ReplyKind::Polls(_)) { "poll return" } else { "mailbox return" };
-    polls.context.send_payload(gateway, Topic::Reply, step, encode(&ReplyMessage::Shares(shares)));
+    let payload = encode(&ReplyMessage::Shares(shares));
+    let byte_count = payload.len();
+    polls.context.send_payload(gateway, Topic::Reply, step, payload);
+    byte_count
 }
 
 /// Pads each of `shares`, and sends one message to each of their gateways. With a `rank`, it only announces those
-/// that enough other servers send.
+/// that enough other servers send. Returns the bytes for each gateway.
 ///
 /// Each item has a client, its [`MailboxFormat::confirmation`] if `kind` is a mailbox, and this server's share if it has one.
 pub fn send_reply_shares(
@@ -118,7 +122,7 @@ pub fn send_reply_shares(
     kind: ReplyKind,
     rank: Option<&SenderRank>,
     shares: impl Iterator<Item = (ClientId, Option<Confirmation>, Option<Vec<Fp>>)>,
-) {
+) -> Vec<(ServerId, usize)> {
     let is_light = rank.is_some_and(|rank| rank.is_light);
     let create_message = || ReplyShares { is_light, ..ReplyShares::new(opened.round, kind) };
     let shares = Vec::from_iter(
@@ -171,7 +175,7 @@ pub fn send_reply_shares(
         stored.retain(|&(round, ..), _| round + REPLY_ROUNDS > opened.round);
         stored.append(&mut withheld);
     }
-    messages.into_iter().for_each(|(gateway, message)| send_message(polls, gateway, message));
+    messages.into_iter().map(|(gateway, message)| (gateway, send_message(polls, gateway, message))).collect()
 }
 
 /// Sends `gateway` the checksum of each withheld share, and the share itself, at most once.
@@ -192,5 +196,5 @@ pub fn answer_requests(polls: &Polls, gateway: ServerId, round: Round, pad_set: 
         message.shares.0.extend(values);
     }
     drop(stored);
-    messages.into_values().for_each(|message| send_message(polls, gateway, message));
+    messages.into_values().for_each(|message| _ = send_message(polls, gateway, message));
 }

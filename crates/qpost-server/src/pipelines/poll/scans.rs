@@ -3,11 +3,12 @@
 //! Windows are scanned and answered in *tiers* of increasing length, so that no fetch waits for a much longer one. Long
 //! windows can take most of a round. They use only idle processor time, and are abandoned once a reply would be too late.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use qpost_field::Fp;
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::poll::get_answer_rank;
 use qpost_protocol::reply::PollFormat;
@@ -34,6 +35,9 @@ const SHORT_SCAN_END_TIME: f64 = 0.4;
 const ABANDONED_SCAN_FACTOR: u32 = 2;
 /// Replies that have been queued for longer are a backlog, behind which those of a further round would be too late.
 const MAX_REPLY_QUEUE_ROUNDS: f64 = 0.6;
+
+/// A server queues the replies of at most a round of its link divided by this at once. That is half of their least part of the rate.
+const REPLY_BURSTS_PER_ROUND: f64 = 20.0;
 
 /// The endorsed selectors of one attempt.
 pub struct Scan {
@@ -65,12 +69,48 @@ fn defer_fetches(polls: &Polls, scan: &Scan, clients: impl Iterator<Item = Clien
     send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
 }
 
+/// Sends `shares` in their order, as fast as the link takes them, and defers those that are left at `end_time` of the round after the next.
+/// Replies that no client awaits any longer would otherwise stay queued ahead of those of later rounds.
+async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Option<Vec<Fp>>)>, end_time: f64) {
+    let (context, round, mut shares) = (&polls.context, scan.opened.round, shares.into_iter().peekable());
+    let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
+    let max_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
+    loop {
+        let mut burst_bytes = 0;
+        let burst = std::iter::from_fn(|| {
+            let (client, share) = shares.next_if(|_| burst_bytes < max_bytes)?;
+            burst_bytes += share.as_deref().map_or(0, size_of_val);
+            Some((client, None, share))
+        });
+        let sent = send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), burst);
+        let count_queued_bytes = || {
+            let (priority, responsive) = (Topic::Reply.get_priority(), context.get_responsive_servers());
+            let sent = sent.iter().filter(|&&(gateway, _)| responsive.contains(gateway));
+            // Repair and snapshots use the same queues.
+            sent.map(|&(gateway, byte_count)| context.mesh.get_priority_bytes(gateway, priority).min(byte_count))
+                .sum::<usize>()
+        };
+        if shares.peek().is_none() {
+            return;
+        }
+        while 2 * count_queued_bytes() > max_bytes {
+            if context.has_round_time_passed(round + REPLY_ROUNDS, end_time) {
+                let clients = Vec::from_iter(shares.map(|(client, _)| client));
+                tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
+                polls.record_overload(round, &clients);
+                return defer_fetches(polls, scan, clients.into_iter());
+            }
+            tokio::time::sleep(context.timeouts.tick).await;
+        }
+    }
+}
+
 /// Scans the windows of `clients`, which are all in `tier`, and sends the shares. It ends at `end_time` of the round after the
 /// next, and returns whether it has finished.
 async fn answer_slice(polls: &Polls, scan: &Arc<Scan>, (tier, clients): (u32, &[ClientId]), end_time: f64) -> bool {
     let (reader, read_duration) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
     let (round, start, included) = (scan.opened.round, Instant::now(), ClientSet::from_iter(clients.iter().copied()));
-    let (shared, scanned, environment) = (scan.clone(), included.clone(), &polls.context.environment);
+    let (shared, scanned, environment) = (scan.clone(), included, &polls.context.environment);
     let scan_slice =
         move || scan_windows(&shared.plan, &shared.selectors, |fetch| scanned.contains(fetch.id.client), &reader);
     let run_scan = async {
@@ -103,12 +143,13 @@ async fn answer_slice(polls: &Polls, scan: &Arc<Scan>, (tier, clients): (u32, &[
         return false;
     };
     let has_share = replies.iter().any(Option::is_some);
-    let replies = scan.plan.get_fetches().iter().map(|fetch| fetch.id.client).zip(replies);
-    let shares = replies.filter(|&(client, _)| included.contains(client)).map(|(client, share)| (client, None, share));
-    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
     if has_share {
         record_answered_round(polls, round);
     }
+    let mut replies = BTreeMap::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client).zip(replies));
+    let shares = clients.iter().filter_map(|client| replies.remove_entry(client)).collect();
+    let send_end_time = if tier == 0 { SHORT_SCAN_END_TIME } else { end_time };
+    send_paced_shares(polls, scan, shares, send_end_time).await;
     let millis_after_deadline = polls.context.get_millis_after_deadline(round);
     tracing::debug!(round, tier, fetch_count = clients.len(), millis_after_deadline, "polls answered");
     true

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use qpost_field::Fp;
 use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, Rejections, shuffle_cells};
+use qpost_protocol::parameters::get_commit_quorum;
 use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,10 @@ pub async fn run_shuffle(
     tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
+    // The bodies have at least one lane.
+    let min_commit_quorum =
+        get_commit_quorum(state.members.len(), participants.len(), state.threshold, [1, lanes.mailbox]);
+    session.require_live_servers(min_commit_quorum);
     let holder_count = destination.mailboxes.as_ref().map_or(0, |mailboxes| mailboxes.holders.len());
     destination.keeps_mailboxes = allows_wide_shuffle(attempt)
         && attempt.find_wide_lanes(&manifest).is_some_and(|wide| wide.keeps_mailboxes(round, holder_count));
