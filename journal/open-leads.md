@@ -50,12 +50,9 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
   - A blocked sender's unread cell keeps a restored client's backup secret after a message has disappeared (`expire_backup_secret`).
   - A kill during `confirm_backup` leaves a temporary copy of the backup beside it.
-  - One row that no server can repair would raise every `first_held_row`, and exclude all earlier rows until it expires.
 - **Restarts**
-  - While both parts of a split ran, `submit` failed because the network had moved on. It had paused the selected part for 60 s, although it reported no effect (one run).
-  - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run).
-  - A survey uses the rendezvous names only if fewer than 5 servers answer, so 5 replaced servers could supply a stale base.
-  - `restart sign` printed an earlier list of announcers than the one that the survivors kept (one run).
+  - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
+    (`restart_of_a_selected_minority_keeps_the_rows_from_before_the_split`). By the code, a survivor's rows count only if it has them in the selected part's code.
   - A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota and a possible second copy (one run).
 - **The page**
   - If the lifetime is switched off while its dialog shows the earlier value, confirming that value does nothing (one run).
@@ -74,6 +71,10 @@ A model settled these.
 | After a rollback, it was 1 to 4 although all mail arrived. | By the code, it counts the known, unread cells of discarded rows. Their resends are other cells. The runs were not repeated. |
 | `set-parameters` inherits the `--min-threshold` of an unused restart. | By the code, later invitations carry that bound too. The directory cannot know that the order stays unused, and a higher bound would strand them if it is used. t does not fall, and clients still require 20%. |
 | A client whose join was discarded took 50 rounds to join again. | Not reproduced. `client_of_a_discarded_block_joins_again_after_its_invitation_has_expired` allows it 13. |
+| `submit` failed while both parts of a split ran, and paused one although it reported no effect. | Real: [H685](bugs/H685-restart-of-a-running-split.md). |
+| Five replaced servers could supply a stale base. | Real: [L684](bugs/L684-survey-of-outdated-servers.md). |
+| `restart sign` printed an earlier list of announcers than the survivors kept. | It prints the directory's list, and now says that a later one takes precedence. |
+| A row that no server can repair excludes all earlier rows. | Real: [L680](bugs/L680-rows-before-a-lost-row.md). |
 | `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |
 - With rounds of 0.5 s on a saturated machine, a member that was absent for 2,896 rounds never showed its 20 announcements (one run, in which most fetches got no reply).
 - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
