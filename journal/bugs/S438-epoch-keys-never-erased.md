@@ -33,7 +33,7 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
    So at most 99 honest servers can have erased theirs.
 3. S can be any 30%, which is 150 honest servers. At least 51 of them thus have their keys in the second run too, and with the Byzantine ones that exceeds t.
 
-A timeout, or an erasure at SIGTERM, is such a rule. The argument does not cover a key that is stored encrypted under a secret which the other servers share, and erase when the
+A second model has checked this. A timeout, or an erasure at SIGTERM, is such a rule. The argument does not cover a key that is stored encrypted under a secret which the other servers share, and erase when the
 epoch closes. That would raise the disks needed from t + 1 to a quorum. It needs a sharing by every server in every epoch, and a recovery at every start, and was not tried.
 
 These count as stopped, since they get neither a state nor t + 1 refusals: a server whose known members have left, and a paused one whose network is restarted or whose

@@ -20,7 +20,7 @@ A model that wrote none of these changes gives the verdicts, and another has che
 | The loss of 40% of the signers' keys needs a restart. | "200 signers lose their keys" | If 60% could certify, the other 40% and the Byzantine 20% could certify a fork. |
 | A random 20% keep the link keys of up to 7% of the clients. | The same for "7 absent or Byzantine members in a committee", without the figure. | Such members [may hold](../closing-epochs.md#what-cannot-be-decided) a saved submission that needs the key. |
 | From 25 servers on, a stall postponed the erasure. | Nothing | [Fixed](S438-epoch-keys-never-erased.md). From t = 10, one absent member may be the only honest holder, so a stall keeps most link keys. |
-| A key's thief can show a false revocation with 17 of 32 sampled servers. | `ledger.md`: "t + 1 of up to 32 random key holders, or from a majority" | A fifth of the servers are 17 of a sample with probability below 4 × 10^-5. Certainty needs t + 1 answers, which is 101 connections of every client for each online revocation. That was not tried. |
+| A key's thief can show a false revocation with 17 of 32 sampled servers. | `ledger.md`: "t + 1 of up to 32 random key holders, or from a majority" | Only its cost prevents a fix, so it is the open bug [S686](S686-sampled-revocations.md). |
 
 ## Commit f7ac81e4
 

@@ -6,7 +6,8 @@
 
 **Cause.** The order removed only members that had missed 5 commits, whereas the monitor counted all that had missed one.
 
-**Fix.** It removes those that have missed the latest commit, and have signed nothing since.
+**Fix.** While rounds run, it removes those that have missed the latest commit, and have signed nothing since. During a stall it still removes only the silent ones, and those that
+keep the stall from ending, since the others may hold the mailboxes. A further order then removes the rest.
 
 **Test.** `order_for_the_threshold_removes_the_members_that_have_missed_one_commit` shows both rules.
 

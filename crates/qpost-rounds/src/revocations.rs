@@ -163,3 +163,48 @@ pub async fn download_revocations(
     }
     revoked.count_orders() >= target_count
 }
+
+#[cfg(test)]
+mod tests {
+    use qpost_fixtures::{create_parameters, get_network, get_organizer_key};
+    use qpost_protocol::ServerId;
+    use qpost_protocol::admission::Endpoint;
+    use qpost_protocol::chain::EpochStatement;
+    use qpost_protocol::epoch::{Epoch, KeyHolder};
+    use qpost_protocol::keys::ExchangeKey;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "S686")]
+    fn order_of_an_online_key_needs_more_senders_than_the_threshold_of_500_servers() {
+        let key = ExchangeKey([1; 32]);
+        let endpoint = Endpoint { address: String::new(), transport_key: key };
+        let holders = (0..500).map(|id| KeyHolder { id: ServerId(id), endpoint: endpoint.clone(), epoch_key: key });
+        let epoch = Epoch {
+            number: 0,
+            first_round: 0,
+            parameters: get_organizer_key().sign_value(get_network(), create_parameters()).into(),
+            threshold: 100,
+            input_lanes: 1,
+            code_lanes: 1,
+            holders: holders.collect(),
+            committee_coin: [0; 32],
+            ancestry: Default::default(),
+            rendezvous: None,
+            announcers: Default::default(),
+            is_v3: false,
+        };
+        let statement = EpochStatement {
+            height: 0,
+            round: 0,
+            epoch_digest: [0; 32],
+            state_digest: [0; 32],
+            successor_digest: None,
+        };
+        let view =
+            View { committees: epoch.assign_committees(), epoch, statement, keys: BTreeMap::new(), is_fenced: false };
+        let sender_count = count_confirming_senders(&view);
+        assert!(sender_count > view.epoch.threshold, "S686: {sender_count} Byzantine servers can confirm an order");
+    }
+}

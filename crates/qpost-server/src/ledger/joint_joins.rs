@@ -41,6 +41,10 @@ impl LedgerState {
     pub(super) fn check_joint_joins(&self, requests: &[JoinRequest], round: Round) -> Result<(), Refusal> {
         let has_valid_length = (2..=MAX_JOINT_JOINS).contains(&requests.len());
         require_condition(self.rules >= Rules::V5 && has_valid_length, Refusal::Rejected)?;
+        // A proposer must not bundle other joins in order to skip their wait for a commit.
+        let exceeds_limit =
+            |request: &JoinRequest| self.count_operator_members(&request.credential.admission, None) >= self.threshold;
+        require_condition(requests.iter().all(exceeds_limit), Refusal::Rejected)?;
         let mut state = self.clone();
         for request in requests {
             let (server, transaction) = (&request.credential.admission, request.build_transaction());

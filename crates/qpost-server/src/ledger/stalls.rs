@@ -115,8 +115,9 @@ impl LedgerState {
         if new.threshold_serial <= self.get_parameters().serial || new.min_threshold > self.threshold {
             return;
         }
-        let is_absent =
-            |member: &Member| if self.rules >= Rules::V5 { !member.is_active() } else { member.is_silent() };
+        // During a stall the latest commit may need the inactive members, so only a probe removes them.
+        let removes_inactive = self.rules >= Rules::V5 && !self.is_stalled(self.round);
+        let is_absent = |member: &Member| member.is_silent() || (removes_inactive && !member.is_active());
         let is_vanished = |id| is_absent(&self.members[&id]) && !self.has_answered(id, self.get_committed_round());
         let vanished: ServerSet = self.members.keys().copied().filter(|&id| is_vanished(id)).collect();
         self.remove_members(|id, _| vanished.contains(id));

@@ -77,7 +77,10 @@ fn joint_joins_obey_the_limits_of_single_ones() {
     state.report_rows(0..5);
     let mut forged = valid.clone();
     forged[2].announcement = sign_value(0, forged[2].announcement.value.clone());
+    let mut ordinary = valid.clone();
+    ordinary[4].credential.admission = create_admission(9, "newcomer");
     for (requests, expected) in [
+        (ordinary, Refusal::Rejected),
         (create_requests(&[5, 6, 7, 8]), Refusal::OperatorLimit),
         (create_requests(&[5, 6, 7, 8, 10]), Refusal::OperatorLimit),
         (create_requests(&[5, 6, 7, 8, 8]), Refusal::Rejected),
