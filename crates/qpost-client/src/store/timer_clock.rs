@@ -24,6 +24,8 @@ pub(super) struct TimerClock {
     unverified_millis: u64,
     /// Whether `unverified_millis` is that of a step back.
     has_stepped_back: bool,
+    /// The `timer_millis` since which it has counted only the uptime. A timer that started later has the clock's present error.
+    steady_millis: u64,
 }
 
 /// A change of the timers that started at or after `first_start_millis`.
@@ -39,6 +41,7 @@ impl TimerClock {
             boot_time: None,
             timer_millis: unix_millis,
             unverified_millis: unix_millis,
+            steady_millis: unix_millis,
             has_stepped_back: false,
         }
     }
@@ -48,15 +51,18 @@ impl TimerClock {
         let boot_time = boot_time.map(|time| (time.boot_id, time.uptime_millis));
         let times_of_one_boot = boot_time.zip(self.boot_time).filter(|(new, old)| new.0 == old.0);
         let Some(elapsed_millis) = times_of_one_boot.and_then(|(new, old)| new.1.checked_sub(old.1)) else {
-            return Self { boot_time, ..self }.follow_local_clock(local_unix_millis);
+            let (clock, shift) = Self { boot_time, ..self }.follow_local_clock(local_unix_millis);
+            return (Self { steady_millis: clock.timer_millis, ..clock }, shift);
         };
         let (expected_millis, timer_millis) =
             (self.local_unix_millis + elapsed_millis, self.timer_millis + elapsed_millis);
         if local_unix_millis.abs_diff(expected_millis) < MIN_ERROR_MILLIS {
             return (Self { local_unix_millis, boot_time, timer_millis, ..self }, None);
         }
-        Self { local_unix_millis: expected_millis, boot_time, timer_millis, ..self }
-            .follow_local_clock(local_unix_millis)
+        let clock = Self { local_unix_millis: expected_millis, boot_time, timer_millis, ..self };
+        let (clock, shift) = clock.follow_local_clock(local_unix_millis);
+        let steady_millis = if local_unix_millis < expected_millis { self.steady_millis } else { clock.timer_millis };
+        (Self { steady_millis, ..clock }, shift)
     }
 
     /// Like [`Self::advance_to`], for a change of the device's clock that the uptime does not explain.
@@ -84,9 +90,15 @@ impl TimerClock {
             return (Self { unverified_millis: self.timer_millis + 1, has_stepped_back: false, ..self }, None);
         }
         let shift_millis = unix_millis as i64 - self.timer_millis as i64;
-        let first_start_millis = if shift_millis > 0 { self.unverified_millis } else { unix_millis };
-        let clock =
-            Self { timer_millis: unix_millis, unverified_millis: unix_millis + 1, has_stepped_back: false, ..self };
+        let first_start_millis =
+            if shift_millis > 0 { self.unverified_millis } else { unix_millis.min(self.steady_millis) };
+        let clock = Self {
+            timer_millis: unix_millis,
+            unverified_millis: unix_millis + 1,
+            steady_millis: unix_millis,
+            has_stepped_back: false,
+            ..self
+        };
         (clock, Some(TimerShift { first_start_millis, shift_millis }))
     }
 

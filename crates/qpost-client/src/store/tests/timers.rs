@@ -140,6 +140,25 @@ fn timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back() {
 }
 
 #[test]
+fn correction_of_a_fast_clock_within_one_boot_changes_no_timer() {
+    for is_shown_before_step in [false, true] {
+        let bob = create_recipient();
+        let update_at = |minute: i64, error_minutes: i64, function: fn(&mut Transaction) -> Result<()>| {
+            bob.update_at([minute + error_minutes; 2], |records| {
+                records.boot_time = Some(qpost_runtime::BootTime { boot_id: 1, uptime_millis: 60_000 * minute as u64 });
+                records.erase_expired_messages().and_then(|()| function(records))
+            });
+            bob.list_texts().len()
+        };
+        update_at(0, 0, |records| records.synchronize_timer_clock(records.unix_millis));
+        update_at(1, if is_shown_before_step { 0 } else { 25 }, |records| records.start_shown_timer(1, false));
+        update_at(2, 25, |_| Ok(()));
+        update_at(30, 0, |records| records.synchronize_timer_clock(records.unix_millis));
+        assert_eq!([60, 62].map(|minute| update_at(minute, 0, |_| Ok(()))), [1, 0], "S627");
+    }
+}
+
+#[test]
 fn step_back_prolongs_no_timer_beside_a_longer_one() {
     let (bob, carol) = (create_recipient(), Party::create(2));
     carol.accept_contact(&bob);

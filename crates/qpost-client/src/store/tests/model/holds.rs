@@ -56,6 +56,7 @@ impl Simulation<'_> {
             if !held.is_caption_saved {
                 let id = self.list_progress(records, side)?.pop().unwrap().id;
                 self.record_message_id(side, index, id);
+                self.texts[index].release_cell_counts.push(self.network.cells.len());
                 self.logs[side].sent.entry(index).and_modify(|sent| sent.cell_indices.clear());
             }
         }

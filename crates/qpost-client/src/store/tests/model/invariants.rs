@@ -96,6 +96,8 @@ pub struct Text {
     pub is_held: bool,
     /// Its latest position in the send order.
     pub rank: usize,
+    /// The number of cells before each of its releases.
+    pub release_cell_counts: Vec<usize>,
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
@@ -137,8 +139,8 @@ pub struct ShownText {
 pub struct FetchedText {
     /// By row: the round of its fetch.
     pub rows: BTreeMap<usize, Round>,
-    /// By part: the round of its latest fetch.
-    pub part_rounds: BTreeMap<u16, Round>,
+    /// By the number of earlier releases, each of which seals it again, and by part: the round of its latest fetch.
+    pub part_rounds: BTreeMap<usize, BTreeMap<u16, Round>>,
     pub ranks: BTreeSet<usize>,
     pub is_complete: bool,
     /// The first round in which it was complete and no row was pending. The ratchet can delay a decryption until then.

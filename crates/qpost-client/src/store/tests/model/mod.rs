@@ -194,6 +194,11 @@ fn text_that_is_released_twice_keeps_the_time_of_its_identifier() {
 }
 
 #[test]
+fn parts_from_before_and_after_a_release_do_not_complete_a_text() {
+    assert_eq!(find_violation(&Scenario::generate(210_268), None), None);
+}
+
+#[test]
 fn removing_any_rule_violates_an_invariant() {
     assert_eq!(find_violation(&Scenario::create_expired_receipt(), None), None);
     let is_detected = |&(rule, invariant, _): &Mutation| {

@@ -456,9 +456,11 @@ impl<'a> Simulation<'a> {
                 let fetched = log.fetched.entry(index).or_default();
                 fetched.ranks.insert(self.ranks[&(1 - side, MessageId(id))]);
                 fetched.rows.insert(row, round);
-                fetched.part_rounds.insert(part, round);
-                let recent_count =
-                    fetched.part_rounds.values().filter(|&&other| other + 2 * retention_rounds >= round).count();
+                let is_earlier = |&count: &usize| count <= self.network.rows[row].cell_index;
+                let release_count = self.texts[index].release_cell_counts.partition_point(is_earlier);
+                let part_rounds = fetched.part_rounds.entry(release_count).or_default();
+                part_rounds.insert(part, round);
+                let recent_count = part_rounds.values().filter(|&&other| other + 2 * retention_rounds >= round).count();
                 fetched.is_complete |= recent_count == self.texts[index].part_count;
             }
             self.print_trace(side, format_args!("fetches cell {} from row {row}", self.network.rows[row].cell_index));
