@@ -9,7 +9,7 @@ decrypts: those in the backup, those of groups, and those from after a contact h
 **Fix.** The store records which messages the secret has decrypted, and only the erasure of one of them erases it. A client that 0.4.0 has
 restored has no such record, and keeps the old rule. `delete --backup-key` now always erases the secret.
 
-**Elsewhere (S620).** Leaving a group did not erase the secret although that had decrypted the group's keys. It does now.
+**Elsewhere.** Leaving a group also erased the secret. It now does only if that has decrypted a notice of the group's owner.
 
 **Tests.** `text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail`,
 `only_the_deletion_of_a_message_that_the_backup_secret_decrypts_erases_it`,

@@ -195,13 +195,10 @@ impl Transaction<'_> {
     /// Leaves or closes group `id`, and holds the texts that can no longer leave.
     pub fn leave_group(&mut self, id: ClientId) -> Result<()> {
         self.update_group(id, |records, group| {
-            if group.membership != Membership::Invited {
-                // It decrypts the snapshots.
-                records.schedule_secret_erasure()?;
-            }
             group.leave_group();
             if group.may_send_texts() { Ok(()) } else { records.hold_group_texts(id, group, 0) }
         })?;
+        self.get_group(id)?.owner.map_or(Ok(()), |owner| self.schedule_erasure_for_notices(owner))?;
         self.store_group_scan(id, None)?;
         self.set_group_loss(id, false)
     }

@@ -126,6 +126,19 @@ fn release_is_refused_while_the_recipient_is_blocked() {
     assert!(bob.list_texts().is_empty());
 }
 
+#[test]
+fn released_message_erases_the_parts_of_its_incomplete_original() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, &create_random_text(0, 10_000));
+    transfer_cells(&alice, &bob, 1..2);
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+    alice.queue_message(&bob, "later");
+    alice.release_messages();
+    transfer_cells(&alice, &bob, 10..20);
+    assert_eq!(bob.list_texts().len(), 2);
+    assert!(bob.update(|records| records.list_erasable(chunks::CHUNKS, ALL_KEYS)).is_empty());
+}
+
 /// Only a complete message states the identifier that it had before its release.
 #[test]
 #[should_panic(expected = "S621")]

@@ -148,19 +148,23 @@ fn only_the_deletion_of_a_message_that_the_backup_secret_decrypts_erases_it() {
 
 #[test]
 fn leaving_a_group_erases_the_backup_secret_that_has_decrypted_its_keys() {
-    for is_joined in [false, true] {
+    for (is_joined, is_exposed) in [(false, true), (true, true), (true, false)] {
         let (alice, bob, _) = restore_with_exposed_note();
-        let payload = qpost_messaging::messages::Payload::from_notice(3, groups::create_invitation(&alice, &bob, 0));
+        if !is_exposed {
+            bob.queue_message(&alice, "new keys");
+            exchange_cells(&alice, &bob, 4..40);
+        }
+        let payload = qpost_messaging::messages::Payload::from_notice(40, groups::create_invitation(&alice, &bob, 0));
         let frame = alice.update(|records| records.encrypt_payload(&alice.secret, &bob.contact, payload));
         bob.accept_contact(&alice);
-        bob.receive_cell(&alice, &(3, encode(&frame)), None);
+        bob.receive_cell(&alice, &(40, encode(&frame)), None);
         let id = run_call(bob.client.list_groups())[0].id;
         if is_joined {
             run_call(bob.client.accept_group(id));
         }
         assert!(bob.has_secret_after_reading(None));
         run_call(bob.client.leave_group(id));
-        assert_eq!(bob.has_secret_after_reading(None), !is_joined, "S620");
+        assert_eq!(bob.has_secret_after_reading(None), !(is_joined && is_exposed), "L549");
     }
 }
 

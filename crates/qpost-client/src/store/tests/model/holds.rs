@@ -9,6 +9,21 @@ use crate::DeletionOutcome;
 use crate::store::tests::*;
 
 impl Scenario {
+    /// Returns a scenario whose clients are moved and never restored, so that all checks of the order apply to their held texts.
+    pub fn generate_with_moves(seed: u64) -> Self {
+        // The first two profiles have no restores.
+        let mut scenario = Self::generate(seed / 2 * 8 + seed % 2);
+        for (round, side) in (0..EVENT_ROUNDS).flat_map(|round| [(round, 0), (round, 1)]) {
+            let mut rng = scenario.create_rng("moves", round, side);
+            if rng.random_bool(0.03) {
+                let release_round = (round + rng.random_range(0..12)).min(EVENT_ROUNDS);
+                scenario.events.extend([(round, side, Action::MoveStore), (release_round, side, Action::Release)]);
+            }
+        }
+        scenario.events.sort_by_key(|event| event.0);
+        scenario
+    }
+
     /// Adds releases after the restores, and deletions of single messages and blocks if the profile has cancellations.
     pub fn add_hold_events(mut self) -> Self {
         for (round, side, action) in self.events.clone() {

@@ -135,6 +135,11 @@ fn seeds_with_frequent_restores_violate_no_invariant() {
 }
 
 #[test]
+fn seeds_with_moves_violate_no_invariant() {
+    check_seeds("0..20", Scenario::generate_with_moves);
+}
+
+#[test]
 fn absent_recipient_of_long_files_violates_no_invariant() {
     assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }
@@ -196,6 +201,11 @@ fn text_that_is_released_twice_keeps_the_time_of_its_identifier() {
 #[test]
 fn parts_from_before_and_after_a_release_do_not_complete_a_text() {
     assert_eq!(find_violation(&Scenario::generate(210_268), None), None);
+}
+
+#[test]
+fn answer_for_an_inherited_secret_uses_no_planted_key() {
+    assert_eq!(find_violation(&Scenario::generate(211_597), None), None);
 }
 
 #[test]

@@ -23,6 +23,8 @@ impl Simulation<'_> {
     pub fn probe_repeated_key(&self, side: usize) {
         let [device, copy, peer] =
             [(side, 1), (side, 2), (1 - side, 3)].map(|(side, seed)| copy_party(&self.parties[side], seed));
+        // The backup would inherit a restored secret, which decrypts without any planted key.
+        copy.erase_backup_secret();
         let planted_backup = copy.write_backup();
         let cells = [&device, &copy].map(|party| party.send_message(&peer, "probe", self.round));
         let [genuine_key, forged_key] =
