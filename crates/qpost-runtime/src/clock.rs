@@ -29,12 +29,25 @@ pub struct BootTime {
 
 #[cfg(target_os = "linux")]
 fn read_boot_time() -> Option<BootTime> {
+    static OFFSET_MILLIS: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
+        parse_boot_offset_millis(&std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default()).unwrap_or(0)
+    });
     static BOOT_ID: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| {
         let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
     });
     let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
-    Some(BootTime { boot_id: (*BOOT_ID)?, uptime_millis: uptime.as_millis() as u64 })
+    Some(BootTime {
+        boot_id: (*BOOT_ID)?,
+        uptime_millis: (uptime.as_millis() as u64).saturating_sub_signed(*OFFSET_MILLIS),
+    })
+}
+
+/// Returns what a time namespace with these `offsets` adds to the uptime. Its processes have the boot identifier of the host.
+#[cfg(target_os = "linux")]
+fn parse_boot_offset_millis(offsets: &str) -> Option<i64> {
+    let mut numbers = offsets.split_once("boottime")?.1.split_whitespace().map(|word| word.parse::<i64>().ok());
+    Some(numbers.next()??.saturating_mul(1000).saturating_add(numbers.next()?? / 1_000_000))
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -109,6 +122,13 @@ mod tests {
         assert_eq!((skewed.get_unix_millis(), clock.get_unix_millis()), (60_000, 60_300));
         clock.sleep_until(0).await;
         assert_eq!(clock.get_unix_millis(), 60_300);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn offset_of_a_time_namespace_is_parsed() {
+        let offsets = ["monotonic 5 0\nboottime    7200 500000000\n", "monotonic 0 0\nboottime -3 0\n", ""];
+        assert_eq!(offsets.map(parse_boot_offset_millis), [Some(7_200_500), Some(-3000), None]);
     }
 
     #[cfg(target_os = "linux")]

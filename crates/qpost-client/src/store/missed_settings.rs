@@ -11,6 +11,7 @@ use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::BootTime;
 
+use super::restores::RESTORE;
 use super::timeline::MessageReference;
 use super::timer_clock::MIN_ERROR_MILLIS;
 use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction};
@@ -27,6 +28,8 @@ const SETTING_HISTORIES: Table<SettingHistory> = Table::with_version(224, 1);
 const PENDING_TIMERS: Table<PendingTimer> = Table::with_version(225, 1);
 /// By peer, until the client is next online: its latest change, with the identifier and the Unix time of the boot that it implies.
 const OWN_CHANGES: Table<(TimerSetting, u128, u64)> = Table::with_version(231, 1);
+/// By inbox index: those of [`PENDING_TIMERS`] that have been shown.
+const SHOWN_PENDING_TIMERS: Table<()> = Table::with_version(232, 1);
 /// By each peer whose history has a setting without a start.
 const UNDATED_HISTORIES: Table<ClientId> = Table::with_version(226, 1);
 /// Those of the latest submission.
@@ -50,6 +53,21 @@ impl<Raw: Readable> Records<Raw> {
         let later_line_count = self.unix_millis.saturating_sub(unix_millis) / round_millis;
         Ok(owner.is_some_and(has_cell)
             || self.find_group_scan(peer)?.is_some_and(|scan| scan.has_unread_lines(later_line_count)))
+    }
+
+    /// Returns whether received message `index` is in [`PENDING_TIMERS`], and has not been shown since.
+    pub(super) fn has_unshown_pending_timer(&self, index: u64) -> Result<bool> {
+        let timers = self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?;
+        Ok(timers.iter().any(|&(_, _, reference, _)| reference == MessageReference::Inbox(index))
+            && self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))?.is_none())
+    }
+
+    /// Returns whether this client is restored, and `setting` is from before the restore.
+    pub(super) fn can_have_lost_setting(&self, setting: TimerSetting) -> Result<bool> {
+        let Some(restore) = self.get(RESTORE, SINGLE_KEY)? else { return Ok(false) };
+        let round_end = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(restore.sending_round);
+        let end_millis = round_end.map_or(self.unix_millis, |(times, round)| times.get_start_millis(round + 1));
+        Ok(setting.get_stated_millis() <= end_millis)
     }
 
     /// Applies [`RoundTimes::bound_written_time`], if the message has left.
@@ -157,6 +175,15 @@ impl Transaction<'_> {
         }
     }
 
+    /// Makes the pending timer of received message `index`, if there is one, start once it is applied.
+    pub(super) fn record_pending_showing(&mut self, index: u64) -> Result<()> {
+        if self.has_unshown_pending_timer(index)? {
+            self.insert(SHOWN_PENDING_TIMERS, (index, 0, 0), &())
+        } else {
+            Ok(())
+        }
+    }
+
     /// Adds `message` to [`PENDING_TIMERS`] if it has missed a setting of `history`.
     fn schedule_missed_timer(&mut self, history: &SettingHistory, message: PendingTimer) -> Result<()> {
         let (peer, position, reference, written_unix_millis) = message;
@@ -210,6 +237,12 @@ impl Transaction<'_> {
                 record.map_or(Ok(()), |record| self.start_sent_timer(record.id, record.state))?;
             }
             self.remove(PENDING_TIMERS, (peer.0.into(), position, 0))?;
+            if let MessageReference::Inbox(index) = reference
+                && self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))?.is_some()
+            {
+                self.remove(SHOWN_PENDING_TIMERS, (index, 0, 0))?;
+                self.start_shown_timer(index, false)?;
+            }
         }
         Ok(())
     }

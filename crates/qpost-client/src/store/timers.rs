@@ -149,7 +149,8 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns whether [`Transaction::start_shown_timer`] has an effect.
     pub fn is_timer_startable(&self, index: u64, is_file_shown: bool) -> Result<bool> {
-        Ok(self.find_startable_timer(MessageReference::Inbox(index), is_file_shown)?.is_some())
+        Ok(self.find_startable_timer(MessageReference::Inbox(index), is_file_shown)?.is_some()
+            || self.has_unshown_pending_timer(index)?)
     }
 
     fn list_expired_messages(&self, timer_millis: u64, limit: usize) -> Result<Vec<MessageReference>> {
@@ -242,15 +243,16 @@ impl Transaction<'_> {
         if !setting.shortens_lifetime(self.get_message_setting(reference)?) {
             return Ok(());
         }
-        self.remove_timer(reference)?;
+        let was_running = self.take_timer(reference)?.is_some_and(|timer| timer.expiry_unix_millis.is_some());
         let is_exposed_to_backup = self.has_backup_secret()?;
         let timer =
             StoredTimer { peer, position, setting, is_change: false, expiry_unix_millis: None, is_exposed_to_backup };
-        self.store_timer(reference, &timer)
+        self.store_timer(reference, &timer)?;
+        if was_running { self.start_timer(reference, true) } else { Ok(()) }
     }
 
     /// Gives the new message of `writer` at `position` its timer, and adopts the setting that it carries if that is later. In a
-    /// group, only the owner's setting is adopted. A received message has a `first_round`.
+    /// group, only the owner's setting is adopted, or by a restored owner a shorter one from before its restore. A received message has a `first_round`.
     pub(super) fn record_timer(
         &mut self,
         (peer, writer): (ClientId, ClientId),
@@ -271,6 +273,15 @@ impl Transaction<'_> {
         if is_adopted {
             self.record_setting(peer, carried_setting)?;
             first_round.map_or(Ok(()), |round| self.record_setting_round(peer, carried_setting, round))?;
+        } else if carried_setting.shortens_lifetime(old_setting)
+            && self.get_group(peer)?.owner == Some(self.mailbox_ids[0])
+            && self.can_have_lost_setting(carried_setting)?
+        {
+            self.record_setting(peer, carried_setting)?;
+            self.update_group(peer, |_, group| {
+                group.requeue_snapshots();
+                Ok(())
+            })?;
         }
         let new_setting = self.get_timer_setting(peer)?;
         let is_recovered =
@@ -309,6 +320,7 @@ impl Transaction<'_> {
 
     /// Starts the timer of received message `index`, whose text has been shown.
     pub fn start_shown_timer(&mut self, index: u64, is_file_shown: bool) -> Result<()> {
+        self.record_pending_showing(index)?;
         self.start_timer(MessageReference::Inbox(index), is_file_shown)
     }
 

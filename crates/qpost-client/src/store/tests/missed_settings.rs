@@ -116,3 +116,36 @@ fn member_that_has_missed_the_end_of_a_lifetime_adopts_that_from_a_snapshot() {
     send_group_text(&parties, (&group, 1), 10, None);
     assert_eq!([&parties[1], &parties[2]].map(|party| party.list_group_lifetimes(&group)), [[None]; 2], "L625");
 }
+
+#[test]
+fn missed_lifetime_of_a_group_text_that_has_been_shown_starts_without_another_showing() {
+    for has_running_timer in [false, true] {
+        let (parties, group) = create_group_members();
+        let [owner, writer, reader] = &parties;
+        let [long, short] =
+            [(3600, 4), (60, 2)].map(|(seconds, age)| owner.change_setting_offline(group.id, Some(seconds), [age, 0]));
+        let (party, setting) = if has_running_timer { (writer, long) } else { (reader, short) };
+        party.update(|records| records.recover_timer_setting(group.id, setting));
+        send_group_text(&parties, (&group, 1), 10, None);
+        run_call(reader.client.record_shown_messages(crate::ShownMessages { indices: vec![0], ..Default::default() }));
+        reader.receive_group_setting(&group, short, UnreadSender(None));
+        assert_eq!(reader.expire_messages(2), (0, 0), "S628: has_running_timer is {has_running_timer}");
+    }
+}
+
+#[test]
+fn restored_owner_adopts_the_shorter_lifetime_of_a_member_only_from_before_its_restore() {
+    for (restore_minute, expected) in [(None, None), (Some(-5), None), (Some(0), Some(60))] {
+        let (parties, group) = create_group_members();
+        let setting = parties[2].change_setting_offline(group.id, Some(60), [2, 0]);
+        parties[1].update(|records| records.recover_timer_setting(group.id, setting));
+        parties[0].record_round_times();
+        parties[0].update(|records| {
+            let Some(minute) = restore_minute else { return Ok(()) };
+            records.record_restore(Default::default())?;
+            records.record_sending_round(100_u64.saturating_add_signed(minute))
+        });
+        send_group_text(&parties, (&group, 1), 10, None);
+        assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), expected, "S629");
+    }
+}

@@ -35,6 +35,13 @@ impl Party {
         self.list_texts().len()
     }
 
+    /// Makes round 100 + n start n minutes from now.
+    pub(super) fn record_round_times(&self) {
+        let start_unix_millis = Clock::from_system().get_unix_millis() - 100 * 60_000;
+        let parameters = Parameters::derive_defaults(10, 10, std::time::Duration::from_secs(60), start_unix_millis);
+        self.update(|records| records.record_round_times(&parameters));
+    }
+
     pub(super) fn list_lifetimes(&self, peer: &Party) -> Vec<Option<u32>> {
         let messages = run_call(self.client.list_messages(peer.contact.id, u64::MAX, 50));
         messages.iter().map(|message| message.timer?.lifetime_seconds).collect()
@@ -297,11 +304,7 @@ fn change_under_a_slow_clock_gives_no_earlier_text_a_timer() {
 pub(super) fn create_online_pair() -> (Party, Party) {
     let (alice, bob) = create_answered_pair();
     exchange_cells(&alice, &bob, 1..2);
-    let start_unix_millis = Clock::from_system().get_unix_millis() - 100 * 60_000;
-    let parameters = Parameters::derive_defaults(10, 10, std::time::Duration::from_secs(60), start_unix_millis);
-    for party in [&alice, &bob] {
-        party.update(|records| records.record_round_times(&parameters));
-    }
+    [&alice, &bob].into_iter().for_each(Party::record_round_times);
     (alice, bob)
 }
 
