@@ -61,6 +61,7 @@ impl Simulation<'_> {
         for (&index, sent) in self.logs[side].sent.iter_mut().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted) {
             sent.is_held = true;
             self.texts[index].is_held = true;
+            self.texts[index].vacated_ranks.insert(sent.rank);
         }
     }
 

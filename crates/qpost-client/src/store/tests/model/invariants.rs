@@ -92,6 +92,10 @@ pub struct Text {
     /// The submission round of each cell with its last part.
     pub header_rounds: Vec<Round>,
     pub is_cancelled: bool,
+    /// The number of cells before its latest cancellation as a single message.
+    pub cancellation_cell_count: usize,
+    /// The ranks at which it has been held, and not released again. No header lists those as cancelled.
+    pub vacated_ranks: BTreeSet<usize>,
     /// Whether the latest restore or move of its sender holds it.
     pub is_held: bool,
     /// Its latest position in the send order.
@@ -285,7 +289,12 @@ impl Simulation<'_> {
             self.check_invariant(Invariant::ExactMissingCount, shown.missing_count == 0);
         }
         let follows_gap = log.shown.iter().any(|other| other.ranks[1] > shown.ranks[1] && other.missing_count > 0);
-        self.check_invariant(Invariant::LateOnlyAfterGap, follows_gap || self.is_restored[1 - side]);
+        self.check_invariant(
+            Invariant::LateOnlyAfterGap,
+            follows_gap
+                || self.is_restored[1 - side]
+                || self.texts[shown.index].vacated_ranks.contains(&shown.ranks[0]),
+        );
     }
 
     fn check_newest_text(&self, side: usize, shown: &ShownText) {
@@ -307,13 +316,27 @@ impl Simulation<'_> {
         );
     }
 
+    /// Returns whether the newest header that `side` has fetched of text `index` names an unshown text that was deleted since.
+    fn has_retracted_header(&self, side: usize, index: usize) -> bool {
+        let (log, text) = (&self.logs[side], &self.texts[index]);
+        let has_header =
+            |&&row: &&usize| self.network.get_cell(row).parts.contains(&(index, text.part_count as u16 - 1));
+        let cell_index =
+            log.fetched[&index].rows.keys().filter(has_header).map(|&row| self.network.rows[row].cell_index).max();
+        self.texts.iter().enumerate().any(|(earlier, other)| {
+            (other.sender == text.sender && other.rank < text.rank && !log.is_shown(earlier))
+                && cell_index.is_some_and(|cell_index| cell_index < other.cancellation_cell_count)
+        })
+    }
+
     /// Checks the texts that `side` withholds after it has read all rows.
     pub fn check_withheld_texts(&self, side: usize) {
         let log = &self.logs[side];
         for (index, completion_round) in self.iter_withheld(side) {
             let rank = self.texts[index].rank;
             let previous = self.iter_uncancelled(1 - side, 0..rank).max_by_key(|&previous| self.texts[previous].rank);
-            let has_gap = previous.is_some_and(|previous| !log.is_shown(previous));
+            let has_gap =
+                previous.is_some_and(|previous| !log.is_shown(previous)) || self.has_retracted_header(side, index);
             let cells = log.read_rows.iter().map(|&row| self.network.get_cell(row));
             let is_gap_active = cells
                 .filter(|cell| cell.submission.round >= self.texts[index].header_rounds[0])

@@ -262,6 +262,7 @@ impl<'a> Simulation<'a> {
             Action::MoveStore => {
                 self.parties[side] = Party::open(party.disk.copy_files(), rng.random()).into();
                 self.backup_logs[side].record_move();
+                self.logs[side].reset_unanswered_counts(self.network.cells.len());
                 self.record_holds(side);
             }
             Action::Fault(fault) => self.faults[side] = Some(fault),
@@ -311,6 +312,7 @@ impl<'a> Simulation<'a> {
             self.rank_rounds.len() - 1
         });
         self.texts[index].rank = rank;
+        self.texts[index].vacated_ranks.remove(&rank);
         self.logs[side].sent.entry(index).and_modify(|sent| sent.rank = rank);
     }
 
@@ -337,6 +339,7 @@ impl<'a> Simulation<'a> {
         let index = self.logs[side].find_sent_text(outbox_id);
         let (sent, text) = (self.logs[side].sent.remove(&index).unwrap(), &mut self.texts[index]);
         (text.is_cancelled, text.cannot_arrive) = (true, !may_arrive && !sent.is_copied);
+        text.cancellation_cell_count = self.network.cells.len();
         let is_true = !(text.cannot_arrive && text.was_shown);
         self.check_invariant(Invariant::TrueCancellation, is_true);
         self.record_withdrawn_file(index);
