@@ -21,7 +21,7 @@ use super::replies::{ReplyKind, send_reply_shares};
 use super::row_reader::open_row_reader;
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
-use crate::transport::Topic;
+use crate::transport::{Topic, TrafficSample};
 
 /// The ratio of the longest windows of consecutive tiers.
 const TIER_RATIO: u64 = 8;
@@ -35,9 +35,10 @@ const SHORT_SCAN_END_TIME: f64 = 0.4;
 const ABANDONED_SCAN_FACTOR: u32 = 2;
 /// Replies that have been queued for longer are a backlog, behind which those of a further round would be too late.
 const MAX_REPLY_QUEUE_ROUNDS: f64 = 0.6;
-
 /// A server queues the replies of at most a round of its link divided by this at once. That is half of their least part of the rate.
 const REPLY_BURSTS_PER_ROUND: f64 = 20.0;
+/// The part of its rate below which a link is not the reason that replies are queued.
+const BUSY_UTILIZATION: f64 = 0.25;
 
 /// The endorsed selectors of one attempt.
 pub struct Scan {
@@ -93,12 +94,22 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
         if shares.peek().is_none() {
             return;
         }
+        let (mut sample, mut sample_end) =
+            (TrafficSample::new(&context.traffic), Instant::now() + context.timeouts.message);
         while 2 * count_queued_bytes() > max_bytes {
             if context.has_round_time_passed(round + REPLY_ROUNDS, end_time) {
                 let clients = Vec::from_iter(shares.map(|(client, _)| client));
                 tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
                 polls.record_overload(round, &clients);
                 return defer_fetches(polls, scan, clients.into_iter());
+            }
+            if Instant::now() >= sample_end {
+                // On an idle link the replies wait for a slow gateway, which must not delay those to the others.
+                if !sample.has_exceeded_rate(&context.traffic, BUSY_UTILIZATION * context.link_bytes_per_second as f64)
+                {
+                    break;
+                }
+                sample_end = Instant::now() + context.timeouts.message;
             }
             tokio::time::sleep(context.timeouts.tick).await;
         }
