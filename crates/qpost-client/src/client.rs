@@ -19,8 +19,8 @@ use crate::creation::{NEW_CLIENT_FILE, RESTORE_MARKER_FILE};
 use crate::error::{ClientError, Result};
 use crate::session::{CellRequests, Worker, run_session};
 use crate::store::{
-    COUNTERS, FORECAST, IDLE_SECONDS, IS_REVOKED, PROXY_ADDRESS, ROUND_MILLIS, SINGLE_KEY, Store, StoredSession,
-    Transaction, UNKNOWN_PROXY, USAGE,
+    COUNTERS, FORECAST, IDLE_SECONDS, IS_REVOKED, PROXY_ADDRESS, REQUIRES_TAGS, ROUND_MILLIS, SINGLE_KEY, Store,
+    StoredSession, Transaction, UNKNOWN_PROXY, USAGE,
 };
 use crate::{ClientStatus, Observer};
 
@@ -67,6 +67,9 @@ impl Client {
         }
         // These fail on a read-only or full disk, where reading must work. The next opening repeats them.
         let _ = (erase_temporary_files(&environment), rounds.request_file.pad_file(), store.reencrypt_keys());
+        if store.read(|records| records.get_single(REQUIRES_TAGS))? {
+            identity.set_requires_tags(true);
+        }
         let stored_revocation = Arc::new(store.read(|records| records.get_single(IS_REVOKED))?.into());
         let (worker, cell_requests) = Default::default();
         Ok(Self { environment, identity, store, rounds, observer, worker, cell_requests, stored_revocation })
@@ -76,6 +79,17 @@ impl Client {
     /// disk, it reports a problem and retries. It may be cancelled, and called again.
     pub async fn run(&self, shutdown: impl Future<Output = ()> + Send) -> Result<()> {
         run_session(self, shutdown).await
+    }
+
+    /// If the identity requires tags on the downloaded files, makes every identity that opens this store require them.
+    pub async fn record_required_tags(&self) -> Result<()> {
+        let record_requirement = |Self { identity, store, .. }: &Self| {
+            if !identity.requires_tags() || store.read(|records| records.get_single(REQUIRES_TAGS))? {
+                return Ok(());
+            }
+            store.update(|records| records.insert(REQUIRES_TAGS, SINGLE_KEY, &true))
+        };
+        self.run_blocking(record_requirement).await
     }
 
     /// Makes [`Client::run`] use `content` for the downloaded file `name`, whatever the disk has by then.

@@ -119,4 +119,15 @@ mod tests {
             assert_eq!(disk.read_file(name).unwrap(), None, "S643: {name}");
         }
     }
+
+    #[test]
+    fn passphrase_change_does_not_write_an_identity_that_a_wipe_has_overwritten() {
+        let environment = Environment::from_disk(Arc::new(MemoryDisk::new()));
+        init_client(&environment, &qpost_fixtures::create_invitation(ClientId(0), "client0".to_owned())).unwrap();
+        let identity = Identity::unlock(&environment, Passphrase::refuse_request).unwrap();
+        environment.disk.replace_file(IDENTITY_FILE, &[0; 100]).unwrap();
+        let result = qpost_keystore::change_passphrase(&environment, &identity, None);
+        assert_eq!(environment.disk.read_file(IDENTITY_FILE).unwrap().unwrap(), [0; 100], "S647");
+        assert!(result.is_err());
+    }
 }

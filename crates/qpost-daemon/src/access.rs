@@ -21,7 +21,7 @@ use crate::command::{CancelResponse, Command, OutboxResponse, SendResponse, exec
 use crate::conversations::BlockRequest;
 use crate::error::{DaemonError, Result};
 use crate::guard::PageLink;
-use crate::lease::{IdentityCache, LeasedIdentity};
+use crate::lease::{IdentityCache, LeasedIdentity, run_and_zeroize_stack};
 use crate::lock::{ACTIVITY_HEADER, LOCKED_STATUS, LockStatus};
 use crate::{API_FILE, ApiEndpoint, STORE_LOCK_FILE, add_path, is_acquired, open_environment, open_private_file};
 
@@ -312,14 +312,18 @@ impl LocalClient {
             {
                 return Ok(bytes);
             }
+            // The holder of the store can be a wipe that waits for this command's lease.
+            self.identity.find_identity()?;
             if Instant::now() > deadline {
                 return Err(DaemonError::LockTimeout);
             }
             std::thread::sleep(RETRY_DELAY);
         };
-        let client = Client::open_unlocked(environment, keys.identity.clone(), Arc::new(()))?;
-        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-        Ok(runtime.block_on(execute_command(&client, command))?.into_bytes())
+        run_and_zeroize_stack(|| {
+            let client = Client::open_unlocked(environment, keys.identity.clone(), Arc::new(()))?;
+            let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+            Ok(runtime.block_on(execute_command(&client, command))?.into_bytes())
+        })
     }
 
     /// Returns the API's endpoint if a daemon is listening on it.

@@ -138,6 +138,8 @@ pub async fn run_daemon(
         Err(ClientError::UnknownProxy) if is_local_network => client.set_proxy_address(None).await?,
         result => result?,
     }
+    // The next start repeats it, as after a full disk.
+    let _ = client.record_required_tags().await;
     downloaded_files.into_iter().try_for_each(|(name, content)| client.preload_file(name, content.as_deref()))?;
 
     let listener = bind_listener(directory, port)

@@ -16,9 +16,8 @@ use same_file::Handle;
 
 use crate::access::ACCESS_TIMEOUT;
 use crate::error::{DaemonError, Result};
-use crate::{
-    add_path, has_linked_identity, is_acquired, open_environment, open_identity_environment, open_private_file,
-};
+use crate::upgrade::{prepare_passphrase_change, upgrade_identity};
+use crate::{add_path, change_directory_passphrase, is_acquired, open_environment, open_private_file};
 
 /// The last holder removes it. A process that cannot create it locks [`IDENTITY_FILE`] instead.
 pub(crate) const LEASE_FILE: &str = "key-leases.lock";
@@ -26,6 +25,8 @@ pub(crate) const LEASE_FILE: &str = "key-leases.lock";
 pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The resolution of FAT.
 const MODIFICATION_TIME_STEP: Duration = Duration::from_secs(2);
+/// A quarter of the smallest stack, that of the main thread on Windows.
+const ZEROIZED_STACK_BYTES: usize = 256 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Keeps other processes of the same user, and core dumps, from reading this one's memory and environment.
@@ -34,6 +35,17 @@ pub fn protect_memory() {
     if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable) {
         tracing::warn!("other programs of this user can read the client's memory: {error}");
     }
+}
+
+/// Runs `function`, and then overwrites the copies of keys that it has left on the stack, which no revocation could drop.
+pub(crate) fn run_and_zeroize_stack<T>(function: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn call_function<T>(function: impl FnOnce() -> T) -> T {
+        function()
+    }
+    let output = call_function(function);
+    zeroize::zeroize_stack::<ZEROIZED_STACK_BYTES>();
+    output
 }
 
 fn open_lock_file(path: &Path) -> io::Result<File> {
@@ -174,21 +186,25 @@ impl LeasedIdentity {
         lease: KeyLease,
         get_passphrase: impl FnOnce() -> Result<Passphrase, KeystoreError>,
     ) -> Result<Self> {
-        let identity = match open_identity_environment(directory) {
-            Ok(environment) => Identity::unlock_and_pad(
-                &environment,
-                &*open_environment(directory)?.disk,
-                has_linked_identity(directory)?,
-                get_passphrase,
-            )?,
-            Err(_) => Identity::unlock(&open_environment(directory)?, get_passphrase)?,
-        };
-        Ok(Self { identity: identity.into(), lease })
+        let mut passphrase = None;
+        let identity =
+            Identity::unlock(&open_environment(directory)?, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
+        let identity = Arc::new(identity);
+        if let Some(passphrase) = passphrase.filter(|_| !identity.requires_tags())
+            && let Err(error) = upgrade_identity(directory, &identity, &passphrase)
+        {
+            tracing::warn!("cannot upgrade {IDENTITY_FILE} before the next start: {error}");
+        }
+        Ok(Self { identity, lease })
     }
 
-    /// Returns the keys.
-    pub fn get_identity(&self) -> &Identity {
-        &self.identity
+    /// Sets or removes the passphrase of the client in `directory`, which also protects its downloaded files. Returns whether the
+    /// identity file had other hard links, which keep the old content.
+    pub fn change_passphrase(&self, directory: &Path, passphrase: Option<&Passphrase>) -> Result<bool> {
+        if passphrase.is_some() {
+            prepare_passphrase_change(directory, &self.identity);
+        }
+        change_directory_passphrase(directory, &self.identity, passphrase)
     }
 }
 
@@ -230,7 +246,7 @@ impl IdentityCache {
     ) -> Result<Arc<LeasedIdentity>> {
         let mut state = self.0.lock();
         if let CacheState::Empty = *state {
-            let (identity, weak_state) = (unlock_identity()?, Arc::downgrade(&self.0));
+            let (identity, weak_state) = (run_and_zeroize_stack(unlock_identity)?, Arc::downgrade(&self.0));
             std::thread::Builder::new().name("key-lease".to_owned()).spawn(move || watch_lease(&weak_state))?;
             *state = CacheState::Unlocked(Arc::new(identity));
         }

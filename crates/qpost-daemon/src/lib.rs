@@ -20,6 +20,7 @@ mod setup;
 mod start_requests;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod wipe;
 mod write_timeout;
 
@@ -82,16 +83,8 @@ fn has_linked_identity(directory: &Path) -> io::Result<bool> {
 
 /// Calls [`change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
 /// links, which keep the old content.
-pub fn change_directory_passphrase(
-    directory: &Path,
-    identity: &Identity,
-    passphrase: Option<&Passphrase>,
-) -> Result<bool> {
+fn change_directory_passphrase(directory: &Path, identity: &Identity, passphrase: Option<&Passphrase>) -> Result<bool> {
     let (environment, has_other_links) = (open_identity_environment(directory)?, has_linked_identity(directory)?);
-    // If this fails, as on a full disk, the next start repeats it.
-    if passphrase.is_some() && !identity.requires_tags() {
-        let _ = identity.trust_downloads(&*open_environment(directory)?.disk);
-    }
     let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
     replace_identity(&environment, identity, passphrase)?;
     Ok(has_other_links)

@@ -12,7 +12,7 @@ use qpost_protocol::keys::{IdentitySeed, NetworkId, Secret};
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::ownership::is_mailbox_of;
 use qpost_protocol::{ClientId, Digest};
-use qpost_runtime::{Disk, Environment, File};
+use qpost_runtime::{Environment, File};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -93,35 +93,16 @@ impl Identity {
         Self::decrypt(read_protected_identity(environment)?, get_passphrase)
     }
 
-    /// Like [`Self::unlock`], but also upgrades an encrypted identity of an earlier release: it pads that, and trusts the
-    /// downloaded files on `client_disk` once. The old file is erased unless it `has_other_links`.
-    pub fn unlock_and_pad(
+    /// Writes the file again under its `passphrase`, in the padded format of this release. The old file is erased unless it
+    /// `has_other_links`.
+    pub fn rewrite_file(
+        &self,
         environment: &Environment,
-        client_disk: &dyn Disk,
+        passphrase: &Passphrase,
         has_other_links: bool,
-        get_passphrase: impl FnOnce() -> Result<Passphrase>,
-    ) -> Result<Self> {
-        let (content, mut passphrase) = (read_identity_bytes(environment)?, None);
-        let identity = Self::unlock(environment, || Ok(passphrase.insert(get_passphrase()?).clone()))?;
-        let rewrite_identity = || {
-            let _lock = lock_identity(environment)?;
-            // Another process may have changed the passphrase.
-            if read_identity_bytes(environment)? != content {
-                return Ok(());
-            }
-            identity.trust_downloads(client_disk)?;
-            match has_other_links {
-                true => identity.write(environment, passphrase.as_ref()),
-                false => replace_and_erase_identity(environment, &identity, passphrase.as_ref(), None),
-            }
-        };
-        if passphrase.is_some()
-            && !identity.requires_tags()
-            && let Err(error) = rewrite_identity()
-        {
-            tracing::warn!("cannot upgrade {IDENTITY_FILE} before the next start: {error}");
-        }
-        Ok(identity)
+    ) -> Result<()> {
+        let _lock = lock_identity(environment)?;
+        self.replace_current_file(environment, Some(passphrase), None, has_other_links)
     }
 
     /// Returns whether a downloaded file without its tag is ignored.
@@ -148,8 +129,7 @@ impl Identity {
     /// Fails if another process has rewritten the file, because the store may then be under a key that `self` lacks.
     pub fn refuse_changed_file(&self, environment: &Environment) -> Result<()> {
         if read_protected_identity(environment).is_ok_and(|file| !self.is_current_file(&file)) {
-            let message = format!("{IDENTITY_FILE} has changed meanwhile, as by a new passphrase; repeat the command");
-            return Err(io::Error::other(message).into());
+            return Err(create_change_error().into());
         }
         Ok(())
     }
@@ -233,6 +213,31 @@ impl Identity {
         })
     }
 
+    /// Replaces the file that `self` has read or written last, and erases that unless it `has_other_links`.
+    fn replace_current_file(
+        &self,
+        environment: &Environment,
+        passphrase: Option<&Passphrase>,
+        new_key: Option<Secret>,
+        has_other_links: bool,
+    ) -> Result<()> {
+        let is_current = || read_protected_identity(environment).is_ok_and(|file| self.is_current_file(&file));
+        let mut has_started = false;
+        let result = self.write_with_key(environment, passphrase, new_key, |content| {
+            // This follows the hash of the passphrase, during which a wipe can have overwritten the file.
+            has_started = is_current();
+            match (has_started, has_other_links) {
+                (false, _) => Err(create_change_error()),
+                (true, true) => environment.disk.replace_file(IDENTITY_FILE, content),
+                (true, false) => environment.disk.replace_and_erase_file(IDENTITY_FILE, content),
+            }
+        });
+        result.map_err(|error| match has_started && !is_current() {
+            true => KeystoreError::IncompletePassphraseChange(error.into()),
+            false => error,
+        })
+    }
+
     /// Also stores `new_key`, and then makes it the newest storage key.
     fn write_with_key(
         &self,
@@ -268,6 +273,10 @@ impl Identity {
     }
 }
 
+fn create_change_error() -> io::Error {
+    io::Error::other(format!("{IDENTITY_FILE} has changed meanwhile, as by a new passphrase; repeat the command"))
+}
+
 fn take_optional_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Vec<T>, &[u8])> {
     if bytes.is_empty() { Ok((Vec::new(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
@@ -292,23 +301,7 @@ pub fn change_passphrase(
     let _lock = lock_identity(environment)?;
     identity.refuse_changed_file(environment)?;
     let new_key = Secret::generate(&mut environment.entropy.create_rng());
-    replace_and_erase_identity(environment, identity, passphrase, Some(new_key))
-}
-
-fn replace_and_erase_identity(
-    environment: &Environment,
-    identity: &Identity,
-    passphrase: Option<&Passphrase>,
-    new_key: Option<Secret>,
-) -> Result<()> {
-    let old_content = read_identity_bytes(environment)?;
-    let result = identity.write_with_key(environment, passphrase, new_key, |content| {
-        environment.disk.replace_and_erase_file(IDENTITY_FILE, content)
-    });
-    result.map_err(|error| match read_identity_bytes(environment) {
-        Ok(content) if content == old_content => error,
-        _ => KeystoreError::IncompletePassphraseChange(error.into()),
-    })
+    identity.replace_current_file(environment, passphrase, Some(new_key), false)
 }
 
 /// Like [`change_passphrase`], but keeps the content of the old file, which has another name.

@@ -124,6 +124,8 @@ const REQUEST_STATE_KEY: Key = (2, 0, 0);
 pub const UNKNOWN_PROXY: Table<()> = Table::new(22);
 /// The time without activity after which the daemon locks.
 pub const IDLE_SECONDS: Table<Option<u32>> = Table::with_version(219, 1);
+/// Whether the identity has ever required tags on the downloaded files. An earlier `identity.key` cannot undo that.
+pub const REQUIRES_TAGS: Table<bool> = Table::with_version(185, 1);
 /// Whether the servers last refused this client as revoked.
 pub const IS_REVOKED: Table<bool> = Table::new(23);
 

@@ -7,8 +7,8 @@ use clap::Subcommand;
 use qpost_admin::load_token;
 use qpost_client::{ClientStatus, Identity, MailboxHealth, add_bootstrap_server, escape_line, init_protected_client};
 use qpost_daemon::{
-    DaemonError, DaemonOptions, KeyLease, LOCKED_STATUS, LeasedIdentity, change_directory_passphrase,
-    parse_proxy_address, record_pending_proxy, run_daemon,
+    DaemonError, DaemonOptions, KeyLease, LOCKED_STATUS, LeasedIdentity, parse_proxy_address, record_pending_proxy,
+    run_daemon,
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
@@ -179,6 +179,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
             if socks5.is_some() {
                 record_pending_proxy(&directory);
             }
+            let _log_guard = init_logging(LogFormat::Text);
             // The prompt precedes the signal handler, so that SIGINT ends it.
             let identity = Some(LeasedIdentity::unlock_and_pad(&directory, read_passphrase)?);
             let is_local_network = std::env::var_os(qpost_admin::localnet::LOCALNET_VARIABLE).is_some();
@@ -189,7 +190,6 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
                 is_local_network,
                 identity,
             };
-            let _log_guard = init_logging(LogFormat::Text);
             super::run_future(async { Ok(run_daemon(&directory, options, super::listen_for_graceful_stop()?).await?) })
         }
         ClientCommand::AddServer { directory, endpoint } => {
@@ -269,7 +269,7 @@ fn replace_passphrase(directory: &Path, remove: bool) -> Result<()> {
         );
     }
     let keys = client.load_identity(read_passphrase).context("the passphrase is unchanged")?;
-    if change_directory_passphrase(directory, keys.get_identity(), passphrase.as_ref())? {
+    if keys.change_passphrase(directory, passphrase.as_ref())? {
         print_remark("identity.key had other hard links, which keep the old passphrase, or none.");
     }
     // Opening the store also pads its files. The passphrase has changed even if that fails.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use crate::device::{PASSPHRASE, start_daemon, wait_for_api};
 use crate::stored_formats::copy_stored_directories;
-use crate::support::{create_command, query_json, run_successfully, wait_until};
+use crate::support::{KillOnDrop, create_command, query_json, run_successfully, wait_until};
 
 const FILE_NAMES: [&str; 2] = ["epoch.bin", "directory.bin"];
 
@@ -79,4 +79,46 @@ fn replaced_files_become_trusted_neither_by_a_backup_nor_by_another_passphrase()
         launder_files(root);
         assert_eq!(query_used_files(root), [false; 2], "S643");
     }
+}
+
+#[test]
+fn identity_file_from_before_the_upgrade_makes_no_replaced_file_trusted() {
+    for arguments in [None, Some("client passphrase --dir client")] {
+        let directory = copy_stored_directories("0.4.0");
+        let (root, identity_path) = (directory.path(), directory.path().join("client/identity.key"));
+        let old_identity = fs::read(&identity_path).unwrap();
+        assert_eq!(query_used_files(root), [true; 2]);
+        fs::write(&identity_path, old_identity).unwrap();
+        replace_files(root, "0.4.0");
+        arguments.into_iter().for_each(|arguments| run_with_passphrase(root, arguments));
+        assert_eq!(query_used_files(root), [false; 2], "S648");
+    }
+}
+
+/// The test holds the locks of a daemon of an earlier release.
+#[test]
+fn refused_start_changes_no_file_of_a_running_client() {
+    let directory = copy_stored_directories("0.4.0");
+    let get_path = |name| directory.path().join("client").join(name);
+    let locks = ["daemon.lock", "store.lock"].map(|name| fs::File::create(get_path(name)).unwrap());
+    locks.iter().for_each(|file| file.lock().unwrap());
+    let read_files = || ["identity.key", "epoch.bin"].map(|name| fs::read(get_path(name)).unwrap());
+    let (old_contents, mut command) = (read_files(), create_command(directory.path(), "client run --dir client"));
+    let output = command.env("QPOST_PASSPHRASE", PASSPHRASE).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("already running"), "{output:?}");
+    assert!(read_files() == old_contents, "W649");
+}
+
+#[test]
+fn failed_upgrade_of_the_identity_is_logged() {
+    let directory = copy_stored_directories("0.4.0");
+    let (root, log_path) = (directory.path(), directory.path().join("log"));
+    let identity_lock = fs::File::create(root.join("client/identity.lock")).unwrap();
+    identity_lock.lock().unwrap();
+    let mut command = create_command(root, "client run --dir client --no-proxy");
+    command.env("QPOST_PASSPHRASE", PASSPHRASE).stderr(fs::File::create(&log_path).unwrap());
+    let _daemon = KillOnDrop(command.spawn().unwrap());
+    let read_log = || fs::read_to_string(&log_path).unwrap();
+    wait_until("the daemon serves its API", || read_log().contains("serving the local API"));
+    assert!(read_log().contains("cannot upgrade identity.key"), "W649");
 }

@@ -181,3 +181,38 @@ fn passphrase_that_is_entered_after_a_wipe_creates_no_file() {
         assert_eq!((is_success, list_names(&client)), (false, vec!["notes.txt".to_owned()]), "S556: {arguments}");
     }
 }
+
+#[test]
+fn wipe_of_a_running_client_succeeds_during_the_hash_of_a_new_passphrase() {
+    let directory = copy_stored_directories("0.2.0");
+    let (root, lock_path) = (directory.path(), directory.path().join("client/identity.lock"));
+    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    fs::remove_file(&lock_path).unwrap();
+    let mut command = create_unlocked_command(root, "client passphrase --dir client");
+    let mut change = KillOnDrop(command.env("QPOST_NEW_PASSPHRASE", "new").spawn().unwrap());
+    // The command creates that file directly before its second hash.
+    while !lock_path.exists() && change.0.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    std::thread::sleep(Duration::from_millis(20));
+    run_qpost(root, WIPE_COMMAND);
+    assert_exit(&mut change, "the command exits");
+    assert!(!root.join("client").exists(), "S647");
+}
+
+#[test]
+fn wipe_of_a_running_client_succeeds_during_the_hash_of_a_backup() {
+    let directory = copy_stored_directories("0.2.0");
+    let root = directory.path();
+    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    let backup = start_daemon(root, "client backup --dir client backup.bin");
+    wait_for_hash(&backup);
+    send_signal(&backup, Signal::SIGSTOP);
+    let mut wipe = KillOnDrop(create_command(root, WIPE_COMMAND).spawn().unwrap());
+    // The daemon's API has ended by then.
+    std::thread::sleep(3 * SUSPENSION_DURATION);
+    send_signal(&backup, Signal::SIGCONT);
+    assert!(wipe.0.wait().unwrap().success() && !root.join("client").exists(), "S647");
+}
