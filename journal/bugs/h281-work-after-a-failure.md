@@ -52,12 +52,13 @@ Three seconds at half the rate cause the same on virtual time.
 
 | rounds until the last client reads | before | with the first two | with all four |
 |---|---|---|---|
-| The real case, whose limit is 7 | 7.3; 8.8 to 10.8 for an earlier tester | 6.8 and 7.0 | 5.0 and 6.0 |
+| The real case, whose limit is 7 | 7.3; 8.8 to 10.8 for an earlier tester | 6.8 and 7.0 | 4.8, 5.0, 5.8, 6.0 and 6.3 |
 | The same on virtual time, with 18 texts | Over 8.6 | 5.9 | 4.7 |
 
-Rows at the shuffle's priority, or one byte for three, read about a round sooner in the real case. The commits then stayed 1.2 to 1.6 rounds late, so neither was kept.
+The last three of those runs also had the fixes for full links. The commits were still 1.0 to 1.1 rounds late when the last client read, since the survivors need three quarters of
+their links. Rows at the shuffle's priority, or one byte for three, read after 4.8 to 5.8 rounds, but left the commits 1.2 to 1.6 rounds late, so neither was kept.
 
-**Cost.** On lossy links a retransmission counts as a delay, so a probe can take up to three such delays longer. Records of 4 KiB add about 3% of headers on the slowest links.
+**Cost.** On lossy links a retransmission counts as a delay, so a probe can take up to three such delays longer. Records of 4 KiB add about 1.5% of headers on the slowest links, by calculation.
 
 ## Full links
 
@@ -67,8 +68,22 @@ Rows at the shuffle's priority, or one byte for three, read about a round sooner
 | A round's replies stayed queued after their clients had stopped waiting. | A server queues a twentieth of a round at a time, in the public order, and defers what is left when the next polls are due. |
 | [Outdated pulls](H660-outdated-pulls.md) doubled the traffic. | They start no detour. |
 
-With 10 servers, 24 mailboxes and two fifths of the needed rate, 4 of 15 rounds had an answered fetch without the first two fixes, 11 with the first, and 15 with both. The test is
+With 10 servers, 24 mailboxes and two fifths of the needed rate, 4 of 15 rounds had an answered fetch without the first two fixes, 10 with the first, and 14 or 15 with both. The test is
 `polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`. **Cost.** A server that declares too little needs a few seconds to reach its rate.
+
+A reviewing model found that one slow gateway could hold back all later replies. A server therefore waits only while its link is busy. That has no test of its own.
+
+## H310 and H225
+
+These runs look for their loops on virtual time, with 60 servers, 48 mailboxes and links of 4 Mbit/s. Each ran once, with the fixes above.
+
+| fault during a shuffle | bytes per round, against 1.1 MB before | rounds from a deadline to its commit, at most | rounds until the last of 18 texts is read |
+|---|---|---|---|
+| A power loss of a fifth | 2.1 MB twice, and then 1.5 | 1.2 | 4.5 |
+| A crash of 30% | 2.6 MB, and then 2.0 to 2.4 | 0.9 | 3.8 |
+
+Neither shows a loop, so no test is expected to fail. `mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers` and `mail_is_read_after_a_crash_of_30_percent_of_60_busy_servers`
+repeat the faults with slow processors. They lack the full dropbox, the newcomers and the backlog of the runs with 500 servers, so both bugs stay open until those are repeated.
 
 ## What remains of H280
 
@@ -82,7 +97,7 @@ With a fifth of the needed link rate, or with processors as slow, a shuffle has 
 | Refuse a second pending submission | A commit during the clients' send times splits them into two groups that stay apart. |
 | Accept only the first round after a late commit | It keeps all clients together, but needs the lateness on the ledger, and would also refuse cells after a short outage. |
 
-None of these answered every round at a fifth of the rate: the highest priority for the poll attempts or for the mailboxes, one byte for three, no repeated mailboxes, and a rate
+Further changes were tried, and none answered every round at a fifth of the rate: the highest priority for the poll attempts or for the mailboxes, one byte for three, no repeated mailboxes, and a rate
 down to 70% of the declared one. The steps of the polls still took seconds each, so an attempt outlasted a round. The lower rate also made slow shuffles time out.
 
 No rule can commit cells in every round of any overload. Each commit refreshes all mailboxes and shuffles a cell of every online one, and those bytes alone can exceed a round.

@@ -18,7 +18,8 @@ into the shuffle and the polls, and then refused the fetches of the clients with
 whose deadline has not passed now needs more servers than may crash.
 
 A gateway also released second parts only from a loop that slept until its own deadline, which seed 4 of `clock-steps` showed. It now does so whenever it forwards.
-Another model then found that a gateway 1.2 rounds behind still forwarded late, because it counted only the batches of its own round.
+Another model then found that a gateway 1.2 rounds behind still forwarded late, because it counted only the batches of its own round. With that fixed,
+its script read all 90 texts within 3.5 rounds (one run).
 
 **Test.** `every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`, which lacked 15 of 40 fetches without the first fix. Its offsets of 0.6 and 1.5 rounds are for the second.
 
