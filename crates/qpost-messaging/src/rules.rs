@@ -154,6 +154,8 @@ pub enum Rule {
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.
     SearchOwnCells,
+    /// An owner tells a newcomer of another writer's text under an earlier key.
+    ForwardOmission,
     /// A floor cell replaces the resend of a deleted text to a group.
     SendFloorCell,
     /// Such a text holds back the later ones until it or that cell is delivered.

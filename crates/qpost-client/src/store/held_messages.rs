@@ -61,8 +61,21 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Holds the messages and files to the contact or group `peer_id` that were never saved.
+    /// Holds the messages and files to the contact or group `peer_id` that were never saved. The original can have
+    /// released those that were held already.
     pub fn hold_unsent_messages(&mut self, peer_id: ClientId) -> Result<()> {
+        for held in self
+            .list_values(HELD_MESSAGES, get_peer_keys(peer_id), usize::MAX)?
+            .into_iter()
+            .filter(|held| !held.may_arrive)
+        {
+            self.keep_original_id(held.outbox_id, held.id)?;
+            self.insert(
+                HELD_MESSAGES,
+                get_held_key(peer_id, held.outbox_id),
+                &HeldMessage { may_arrive: true, ..held },
+            )?;
+        }
         self.update_peer(peer_id, |records, Peer { conversation, .. }| {
             for message in conversation.outgoing.extract_unsaved_messages() {
                 let file_id = message.outbox_id.map(|id| records.find_file_id(id)).transpose()?.flatten();
@@ -87,6 +100,12 @@ impl Transaction<'_> {
         .map(drop)
     }
 
+    /// Records `id` as the first identifier of message `outbox_id`, unless that has one.
+    fn keep_original_id(&mut self, outbox_id: u64, id: MessageId) -> Result<()> {
+        let original_id = self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?.unwrap_or(id);
+        self.insert(ORIGINAL_IDS, (outbox_id, 0, 0), &original_id)
+    }
+
     /// Records `message` to `peer` as held, with the `transfer` of its file. Its outbox state must be unsent, and the caller
     /// detaches it from the conversation.
     pub(super) fn record_held_message(
@@ -99,7 +118,7 @@ impl Transaction<'_> {
         let original_id = self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?;
         let may_arrive = message.may_arrive || original_id.is_some() || transfer.is_some();
         if may_arrive {
-            self.insert(ORIGINAL_IDS, (outbox_id, 0, 0), &original_id.unwrap_or(message.id))?;
+            self.keep_original_id(outbox_id, message.id)?;
         }
         if message.part_count > 1 {
             self.insert(PART_COUNTS, (outbox_id, 0, 0), &message.part_count)?;
@@ -128,6 +147,10 @@ impl Transaction<'_> {
                 } else {
                     (records.allocate_message_id(peer)?, records.unix_millis)
                 };
+                // A backup can have the message under its first identifier.
+                if !keeps_id {
+                    records.keep_original_id(outbox_id, held.id)?;
+                }
                 records.update_sent_setting(record.to_id, outbox_id)?;
                 let sealed = records.seal_outbox_message(&peer.contact, id, outbox_id)?;
                 peer.conversation.outgoing.handle_new_message(id, outbox_id, unix_millis, &sealed);

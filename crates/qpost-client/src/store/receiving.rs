@@ -268,10 +268,7 @@ impl Transaction<'_> {
             .open_content(sender, chunks, bytes)
             .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
         let fields = Message { file, original_id, ..Message::default() };
-        // Only a message of a group must be shown to report its gap.
-        if self.record_original_id(peer.id, sender.id, original_id.unwrap_or(chunks.id))?
-            && (peer.id == sender.id || missing_count == 0)
-        {
+        if self.record_original_id(peer.id, sender.id, original_id.unwrap_or(chunks.id))? {
             return Ok((None, fields));
         }
         let index = self.allocate_inbox_index()?;

@@ -84,9 +84,9 @@ struct Group<'a> {
     backup_list_count: usize,
     /// The indices of the lists that a restore of the owner can have undone.
     uncertain_lists: BTreeSet<usize>,
-    /// The clients that were added after the backup of a restored owner, with the number of lists at the restore. The lab removes
+    /// The clients that were added after the backup of a restored owner, with the number of lists at each such restore. The lab removes
     /// only the members that the owner shows, so its next change can keep them.
-    unlisted_members: BTreeMap<usize, usize>,
+    unlisted_members: BTreeMap<usize, Vec<usize>>,
     /// By client: the round of each of its notices of loss.
     notice_rounds: BTreeMap<usize, Vec<u64>>,
 }
@@ -110,13 +110,16 @@ impl Group<'_> {
         let (old_lists, new_lists) = self.lists.split_at(self.backup_list_count);
         let is_new = |client: &&usize| old_lists.last().is_none_or(|list| !list.contains(client));
         for &client in new_lists.iter().copied().flatten().filter(is_new) {
-            self.unlisted_members.entry(client).or_insert(self.lists.len());
+            self.unlisted_members.entry(client).or_default().push(self.lists.len());
         }
     }
 
     /// Returns whether `client` can be a member under the list at `index`.
     fn may_have_member(&self, index: usize, client: usize) -> bool {
-        let is_unlisted = self.unlisted_members.get(&client).is_some_and(|&list_count| index >= list_count);
+        // The owner shows a client that a list since the restore has, so the next list without it removes it.
+        let is_unlisted = self.unlisted_members.get(&client).into_iter().flatten().any(|&list_count| {
+            index >= list_count && self.lists[list_count..index].iter().all(|list| !list.contains(&client))
+        });
         self.lists[index].contains(&client) || is_unlisted
     }
 }
@@ -264,7 +267,7 @@ impl<'a> Groups<'a> {
     }
 
     /// Returns whether no key need fit `text`: a change that its writer may not have known has excluded that writer, has added a member
-    /// besides a removal or a further addition, or is a restored owner's.
+    /// besides a removal or a further addition, or can be a restored owner's confirmation.
     fn may_hold_text(&self, text: &Text) -> bool {
         let group = &self.groups[&text.group];
         let lists = &group.lists[self.find_known_list(text)..];
@@ -273,7 +276,12 @@ impl<'a> Groups<'a> {
         };
         lists.iter().any(|list| !list.contains(&text.from))
             || count_changes([1, 0]) > usize::from(count_changes([0, 1]) == 0)
-            || self.has_restored_owner(group)
+            || (self.has_restored_owner(group) && (lists.len() > 1 || self.has_later_restore(text)))
+    }
+
+    /// Returns whether the writer of `text` has been restored since its queueing.
+    fn has_later_restore(&self, text: &Text) -> bool {
+        self.restore_rounds.get(&text.from).is_some_and(|rounds| rounds.last() >= Some(&text.queued))
     }
 
     fn apply_read(&mut self, round: u64, key: (usize, usize, Option<usize>), sha256: &str, verdict: &mut Verdict) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::Secret;
-use qpost_protocol::{ClientId, Round};
+use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 use super::cell::{EpochStart, Omission};
@@ -18,6 +18,11 @@ use crate::rules::is_rule_enabled;
 
 /// The most rounds from an addition on an online owner to the start of its epoch.
 const MAX_ADDITION_ROUNDS: u64 = 3;
+
+/// Returns whether `member` lacks the key of `epoch`, but can have been added before a text that has left in `round` was queued.
+fn may_be_omitted(member: &Member, epoch: u64, round: Round) -> bool {
+    (epoch.saturating_add(1)..=round.saturating_add(MAX_ADDITION_ROUNDS)).contains(&member.first_epoch)
+}
 
 /// The consecutive texts that have first left under one epoch.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -183,8 +188,7 @@ impl Group {
     /// Returns the newest epoch that has added a member which lacks the key of `range`, perhaps before a text of it was queued.
     fn find_omitted_epoch(&self, range: &TextRange) -> Option<u64> {
         let is_omitted = |member: &&Member| {
-            (range.epoch.saturating_add(1)..=range.last_round.saturating_add(MAX_ADDITION_ROUNDS))
-                .contains(&member.first_epoch)
+            may_be_omitted(member, range.epoch, range.last_round)
                 && self
                     .ownership
                     .as_ref()
@@ -259,6 +263,23 @@ impl Group {
         // The floor cell goes first, because the user can leave once the text is delivered.
         let is_notified = self.writer.audiences.ranges.iter().all(|range| self.find_unnotified_epoch(range).is_none());
         is_notified.then_some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id })
+    }
+
+    /// Lets an owner tell the newcomers of the `latest_text` in the cell of submission `id`, because its writer may be excluded before it
+    /// can do that.
+    pub fn forward_omission(&mut self, id: SubmissionId, latest_text: Option<Omission>) {
+        let Some((ownership, text)) = self.ownership.as_mut().zip(latest_text) else { return };
+        let newcomers = self.members.iter().filter(|member| may_be_omitted(member, text.epoch, id.round));
+        for member in
+            newcomers.filter(|member| get_ledger_id(member.id) != id.client && is_rule_enabled!(ForwardOmission))
+        {
+            ownership.record_omission(member.id, id.client, text);
+        }
+    }
+
+    /// Returns whether this client, whose membership has started with `first_epoch`, cannot read the texts of `omission`.
+    pub(super) fn lacks_texts(&self, omission: &Omission, first_epoch: u64) -> bool {
+        omission.epoch < first_epoch && !self.has_keys_since(omission.epoch)
     }
 
     /// Reports a loss if one of the `omissions` of `writer` has a text that was queued after this client's addition.

@@ -131,6 +131,8 @@ pub enum OpenedCell {
         first_sequence: Option<u64>,
         /// For [`Group::handle_omissions`].
         omissions: Vec<Omission>,
+        /// The epoch of the cell, and the latest time in its headers, for [`Group::forward_omission`].
+        latest_text: Option<Omission>,
     },
 }
 
@@ -400,6 +402,12 @@ impl Group {
             }
         }
         self.record_member_ids(&members, &numbers);
+        let is_omitted = |(_, omission): &(_, Omission)| {
+            self.membership != Membership::Left && self.lacks_texts(omission, first_epoch.unwrap_or(0))
+        };
+        if let Some((writer, omission)) = recipient_state.omission.filter(is_omitted) {
+            self.handle_omissions(writer, &[omission]);
+        }
         let missing_epochs = self.missing_epoch.into_iter().chain(unknown_epoch).chain([recipient_state.omitted_epoch]);
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
         let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
@@ -756,7 +764,9 @@ impl Group {
         }
         let is_first = start.previous_epoch.is_none_or(|number| number < known.first_member_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);
-        omissions.retain(|omission| omission.epoch < known.first_member_epoch && !self.has_keys_since(omission.epoch));
-        Some(OpenedCell::Accepted { payload, first_sequence, omissions })
+        omissions.retain(|omission| self.lacks_texts(omission, known.first_member_epoch));
+        let latest_text =
+            payload.find_latest_sent_time().map(|unix_millis| Omission { epoch: known.epoch.number, unix_millis });
+        Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text })
     }
 }

@@ -10,6 +10,7 @@ use qpost_protocol::lineage::Lineage;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
+use super::cell::Omission;
 use super::member_lists::{ListTag, MemberList};
 use crate::messages::{MAX_NOTICE_BYTES, TimerSetting};
 
@@ -98,6 +99,8 @@ pub struct RecipientState {
     pub confirmed_epoch: u64,
     /// That of the members, with which the recipient can return those to the owner.
     pub list_tag: ListTag,
+    /// The latest text that the owner has read under a key from before the recipient's addition, with its writer.
+    pub omission: Option<(ClientId, Omission)>,
 }
 
 /// The answer of a member that has accepted the invitation.

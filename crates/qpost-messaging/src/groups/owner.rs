@@ -8,6 +8,7 @@ use qpost_protocol::{ClientId, Round, SubmissionId};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::cell::Omission;
 use super::member_lists::{MemberList, compute_list_tag, count_reply_rounds};
 use super::notice::{
     DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, RecipientState, Reply, Snapshot,
@@ -78,6 +79,8 @@ pub(super) struct Invitation {
     unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
     round: Round,
+    /// See [`RecipientState::omission`].
+    omission: Option<(ClientId, Omission)>,
 }
 
 /// The newest snapshot on its way to one member, or to a removed client.
@@ -161,6 +164,16 @@ impl Ownership {
     /// Returns the time at which the user added the member `id`, or 0 if that is unknown.
     pub fn get_addition_time(&self, id: ClientId) -> u64 {
         self.invitations.get(&id).map_or(0, |invitation| invitation.unix_millis)
+    }
+
+    /// Queues a snapshot with `omission` of `writer` for the member `id`, if that follows its addition and its earlier omissions.
+    pub fn record_omission(&mut self, id: ClientId, writer: ClientId, omission: Omission) {
+        let invitation = self.invitations.entry(id).or_default();
+        let is_new = invitation.omission.is_none_or(|(_, known)| known.unix_millis < omission.unix_millis);
+        if is_new && invitation.unix_millis <= omission.unix_millis {
+            invitation.omission = Some((writer, omission));
+            self.requeue_snapshot(id);
+        }
     }
 
     pub fn handle_restore(&mut self) {
@@ -343,7 +356,7 @@ impl Group {
             members.iter().filter(|member| member.id != own_id && is_added(member.id))
         {
             if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
-                ownership.invitations.insert(id, Invitation { unix_millis, round: 0 });
+                ownership.invitations.insert(id, Invitation { unix_millis, ..Invitation::default() });
             } else if old_members.contains(member)
                 || ownership.deliveries.get(&id).is_none_or(|known| !known.has_joined)
             {
@@ -649,7 +662,8 @@ impl Group {
             if let Some(invitation) = ownership.invitations.get_mut(&recipient).filter(|_| member.is_some()) {
                 invitation.round = invitation.round.min(submission.round);
                 recipient_state.invitation_round = invitation.round;
-                recipient_state.addition_unix_millis = invitation.unix_millis;
+                (recipient_state.addition_unix_millis, recipient_state.omission) =
+                    (invitation.unix_millis, invitation.omission);
             }
             let exclusions = ownership.exclusions.get(&get_ledger_id(recipient)).into_iter().flatten();
             let exclusions = exclusions.filter(|_| is_rule_enabled!(StateExclusions));

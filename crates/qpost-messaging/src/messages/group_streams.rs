@@ -196,6 +196,13 @@ impl Outgoing {
     }
 }
 
+impl Payload {
+    /// Returns the latest time at which a message whose header it has was queued.
+    pub(crate) fn find_latest_sent_time(&self) -> Option<u64> {
+        self.parts.iter().filter_map(|part| Some(part.header.as_ref()?.sent_unix_millis)).max()
+    }
+}
+
 impl Incoming {
     /// Records the parts of a group's cell. No message before `first_sequence` is missing, but its successor waits for
     /// [`Self::pass_earlier_membership`]. `find_entry` reads the history.

@@ -269,12 +269,13 @@ impl Reader {
                     records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?
                 }
                 Some(OpenedCell::Rejected) => {}
-                Some(OpenedCell::Accepted { payload, first_sequence, omissions }) => {
+                Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text }) => {
                     let listed = Contact::from(admission);
                     let writer = Contact { id: resolve_local_id(&listed, |id| records.find_id_holder(id))?, ..listed };
                     records.record_group_payload((id, &writer), payload, first_sequence, arrival)?;
                     records.update_group(id, |_, group| {
                         group.handle_omissions(client, &omissions);
+                        group.forward_omission(SubmissionId { round, client }, latest_text);
                         Ok(())
                     })?;
                 }

@@ -306,3 +306,36 @@ fn text_that_was_committed_before_the_removal_of_its_absent_writer_stays_deliver
         "W534"
     );
 }
+
+#[test]
+fn newcomer_is_told_of_the_text_of_a_writer_that_never_learns_of_the_addition() {
+    let mut network = start_group(3, &[1]);
+    network.change_members(0, &[2], &[]);
+    network.run_rounds(0.01);
+    network.queue_group_text(1, "text");
+    network.run_rounds(1.9);
+    network.simulation.crash_host(network.clients[1].host);
+    network.run_rounds(14.0);
+    assert!(network.list_texts(0) == ["text"] && network.has_loss_notice(2), "L603");
+}
+
+#[test]
+fn text_that_the_original_and_its_restored_client_release_is_shown_once() {
+    let mut network = start_group(2, &[1]);
+    let outbox_id = network.queue_group_text(1, "text");
+    network.leave_group(1);
+    network.change_members(0, &[1], &[]);
+    network.run_rounds(20.0);
+    network.accept_group(1);
+    network.run_rounds(20.0);
+    let backup = network.call_client(1, Client::create_backup).unwrap();
+    network.call_client(1, async |client| client.release_message(outbox_id).await).unwrap();
+    network.run_rounds(12.0);
+    network.simulation.crash_host(network.clients[1].host);
+    network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+    network.run_rounds(8.0);
+    network.call_client(2, async |client| client.release_message(outbox_id).await).unwrap();
+    network.run_rounds(20.0);
+    assert_eq!(network.list_states(2), [MessageState::Delivered]);
+    assert_eq!(network.list_texts(0), ["text"], "W604");
+}

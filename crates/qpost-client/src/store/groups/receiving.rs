@@ -150,15 +150,22 @@ impl Transaction<'_> {
                 let watermark = find_watermark(get_ledger_id(stream.1));
                 incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(get_ledger_id(stream.1)));
                 let (messages, mut actions) = incoming.poll_group_messages(watermark);
-                for message in messages {
+                // The gap before a duplicate, which the next message reports.
+                let mut deferred_count = 0;
+                for mut message in messages {
                     let secret = group.derive_sealing_secret(network);
                     let (group, writer) = (records.get_peer(id)?.contact, records.get_peer(stream.1)?.contact);
                     let chunks = records.list_erasable(GROUP_CHUNKS, get_stream_chunk_keys(stream, message.chunks))?;
                     let bytes = Vec::from_iter(chunks.into_iter().flat_map(|(_, chunk)| chunk.bytes));
                     actions.push(Action::DiscardChunks(message.chunks));
                     let is_revoked = directory.get_revoked().contains(get_ledger_id(writer.id));
-                    records.insert_inbox_message(&secret, (&group, &writer), is_revoked, message, &bytes)?;
+                    message.missing_count = message.missing_count.saturating_add(deferred_count);
+                    let missing_count = message.missing_count;
+                    let (index, _) =
+                        records.insert_inbox_message(&secret, (&group, &writer), is_revoked, message, &bytes)?;
+                    deferred_count = if index.is_none() { missing_count } else { 0 };
                 }
+                incoming.defer_missing_count(deferred_count);
                 Ok(actions)
             })?;
         }

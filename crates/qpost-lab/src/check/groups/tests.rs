@@ -192,3 +192,31 @@ fn expiry_after_the_deadline_excuses_no_text() {
     let entries = [send_text(1, 10), read_text(5, 10, &[0]), report_loss(102, 2)];
     assert_eq!(check_entries(Some(100), &entries), [ReadLatency]);
 }
+
+#[test]
+fn hold_excuses_only_a_text_that_no_key_fits() {
+    let restore_owner = || [back_up_client(1, 0), restore_client(2, 0)].concat();
+    let cases = [
+        (vec![], vec![NoLoss]),
+        (change_members(4, &[0, 1]), vec![NoLoss]),
+        (change_members(4, &[0, 1, 2, 3]), vec![NoLoss]),
+        (restore_owner(), vec![NoLoss]),
+        (change_members(4, &[0, 1, 3]), vec![]),
+        ([restore_owner(), change_members(4, &[0, 1, 2])].concat(), vec![]),
+    ];
+    for (change, expected) in cases {
+        let entries = [queue_text(3, 10), change.clone(), build_entry(6, GroupEvent::Held { id: 10 })];
+        assert_eq!(check_entries(None, &entries), expected, "{change:?}");
+    }
+}
+
+#[test]
+fn member_from_after_the_backup_of_a_restored_owner_reads_nothing_after_its_removal() {
+    for (is_listed_again, expected) in [(false, vec![]), (true, vec![Membership])] {
+        let addition = [back_up_client(1, 0), change_members(2, &[0, 1, 2, 3]), deliver_changes(3, 2)].concat();
+        let changes =
+            [change_members(8, &[0, 1, 2, 3][..3 + usize::from(is_listed_again)]), change_members(10, &[0, 1, 2])];
+        let text = [deliver_changes(12, 4), send_text(20, 10), read_text(25, 10, &[0, 2, 3])].concat();
+        assert_eq!(check_entries(None, &[addition, restore_client(5, 0), changes.concat(), text]), expected);
+    }
+}

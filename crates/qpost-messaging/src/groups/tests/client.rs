@@ -401,7 +401,8 @@ impl Client {
                 if matches!(cell, Some(OpenedCell::Rejected)) && group.list_writers().contains(&writer) {
                     self.excluded_indices.extend(texts);
                 }
-                if let Some(OpenedCell::Accepted { payload, first_sequence, omissions }) = cell {
+                if let Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text }) = cell {
+                    group.forward_omission(id, latest_text);
                     group.handle_omissions(writer, &omissions);
                     let find_entry = |id| Ok::<_, ()>(stream.history.get(&id).copied());
                     let actions = stream.incoming.handle_group_payload(

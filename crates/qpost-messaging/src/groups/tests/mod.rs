@@ -154,6 +154,7 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
             omitted_epoch: 1 << 27,
             confirmed_epoch: 1 << 27,
             list_tag: [u8::MAX; 16],
+            omission: Some((ClientId(60_000), Omission { epoch: 1 << 27, unix_millis: 1 << 41 })),
         };
         assert!(qpost_protocol::codec::encode(&(Notice::Snapshot(largest), state)).len() <= MAX_NOTICE_BYTES);
         let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();

@@ -153,6 +153,8 @@ struct Model {
     addition_rounds: BTreeMap<ClientId, Round>,
     /// The round and the client of each departure.
     departures: Vec<(Round, ClientId)>,
+    /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round.
+    silent_ids: BTreeSet<ClientId>,
     /// The number of each epoch that a restored owner has started by a confirmation.
     confirmed_epochs: BTreeSet<u64>,
     /// The round of each closing at which the owner had no other member, or had yet to read its original's snapshots.
@@ -202,6 +204,7 @@ impl Model {
             has_confirmed: false,
             addition_rounds: BTreeMap::new(),
             departures: Vec::new(),
+            silent_ids: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
             immediate_closing_rounds: Vec::new(),
             disrupted_ids: BTreeSet::new(),
@@ -519,6 +522,15 @@ impl Model {
             self.epochs.insert(owner.newest_epoch, (owner.members.clone(), known.epoch.rounds.end));
         }
         self.confirmed_epochs.insert(owner.confirmed_epoch);
+        if owner.is_collecting_lists() {
+            let was_removed = |member: &&Member| {
+                self.epochs
+                    .range(member.first_epoch..)
+                    .any(|(_, (members, _))| members.iter().all(|other| other.id != member.id))
+            };
+            let members = owner.members.iter().filter(|member| !owner.has_joined(member.id));
+            self.silent_ids = members.filter(was_removed).map(|member| member.id).collect();
+        }
         let is_complete = owner.count_pending_notices()[1] == 0;
         // The user also tries it before the client asks for it.
         let rate = if obstacle == Some(Obstacle::UnconfirmedMembers) { 0.2 } else { 0.02 };
@@ -535,10 +547,16 @@ impl Model {
         } else if obstacle.is_none() {
             // A restored owner may not know that its original has begun to add a client.
             let newest = self.clients.iter().flat_map(|client| &client.group).map(|group| group.newest_epoch).max();
-            let is_newest = newest == Some(self.get_owner_group().newest_epoch);
+            let has_pending_snapshot =
+                self.network.pending.iter().any(|(id, cell)| id.client == OWNER && matches!(cell, Cell::Notice { .. }));
+            let is_newest = newest == Some(self.get_owner_group().newest_epoch) && !has_pending_snapshot;
             let is_final =
                 !is_removal_pending && (!self.restore_rounds.contains_key(&OWNER) || (is_newest && is_complete));
             self.excluded_ids.extend(iter_ids().filter(|id| is_final && !listed_ids.contains(id)));
+            // Without the reply of a member that was added again, the owner knows only of its removal.
+            for id in &(&self.member_ids - &listed_ids) & &self.silent_ids {
+                self.record_removal(id, "an earlier list removes");
+            }
             let missing_id = self.member_ids.difference(&listed_ids).next().copied();
             self.check_invariant(Invariant::NoFalseRemoval, missing_id.is_none(), || format!("{missing_id:?}"));
             let has_joined = |id: &ClientId| {
@@ -649,7 +667,9 @@ impl Model {
             let first_index = earlier.last().map_or(0, |other| other.index + 1);
             let skipped = Vec::from_iter((first_index..index).filter(|&other| self.texts[other].writer == writer));
             let is_missing = |&other: &usize| {
-                !self.texts[other].excluded_ids.contains(&id)
+                // A confirmation joins two memberships if no client knows of the removal between them.
+                let Text { stranger_ids, excluded_ids, .. } = &self.texts[other];
+                !(if self.has_confirmed { stranger_ids } else { excluded_ids }).contains(&id)
                     && (!outbox.contains_key(&other)
                         || client.rejected_indices.contains(&other)
                         || !self.texts[other].reader_ids.contains(&id)
@@ -693,7 +713,8 @@ impl Model {
         // After two additions, the writer can lack the members of the epoch between them.
         let has_no_old_key = count_changes([0, 1]) > 0
             || count_changes([1, 0]) > 1
-            || epochs.first().is_some_and(|first| first.1 <= round);
+            || epochs.first().is_some_and(|first| first.1 <= round)
+            || epochs.windows(2).any(|pair| pair[0].1 <= round && pair[0].0.len() < pair[1].0.len());
         // A closing sends no text of a restored owner, or of one without members.
         let is_closed_at_once = self.immediate_closing_rounds.iter().any(|other| (epoch..=round).contains(other));
         !epochs.iter().all(|(members, _)| has_writer(members))
@@ -801,7 +822,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
-        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448,
+        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);

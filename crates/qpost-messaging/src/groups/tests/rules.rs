@@ -585,8 +585,26 @@ fn closing_owner_resends_a_text_that_a_restart_has_lost() {
 }
 
 #[test]
+fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addition() {
+    // Client 2 is added in round 2.
+    for (round, is_told) in [(1, false), (2, true)] {
+        let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(38));
+        let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+        deliver_snapshots(&mut owner);
+        owner.forward_omission(SUBMISSION, Some(Omission { epoch: 1, unix_millis: round * 60_000 }));
+        assert_eq!(owner.find_snapshot_recipient(), is_told.then_some((OTHER, false)), "L603");
+        let notices = [(); 2].map(|()| {
+            newcomer.handle_snapshot(take_snapshot(&mut owner, OTHER), 0);
+            newcomer.poll_loss()
+        });
+        assert_eq!(notices, [is_told, false], "L603");
+    }
+}
+
+#[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 4] = [
+    let mutations: [(Rule, fn()); 5] = [
+        (Rule::ForwardOmission, owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addition),
         (Rule::CollectMemberLists, restored_owner_writes_only_after_a_reply_has_restored_a_removal),
         (Rule::RefuseRemovedMember, writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member),
         (Rule::DeliverOlderKeyFirst, text_to_a_new_membership_waits_for_the_delivery_of_an_earlier_one),
