@@ -12,9 +12,6 @@ further snapshot. The closing waits for the owner's texts.
 
 **A blocked writer gets the notice of its removal**, which has no key and no member. It cannot otherwise know that its texts are rejected. It gets nothing else.
 
-**Open (S530).** A writer that is absent throughout its revocation and reinstatement can use its old key until the owner is online, since no cell may be sent
-to a revoked client. Not tried: the orders that a client downloads name its own reinstatement, which could have the effect of a revocation that it has seen.
-
 **Tests.** `block_removes_a_member_at_once_and_its_rejected_text_is_held`, `partial_directory_removes_no_member`,
 `removed_client_that_has_had_a_snapshot_is_told_once_it_is_reachable`, and the model without `WaitAfterRevocation`.
 

@@ -21,6 +21,4 @@ Besides the cases in the other files, it found these:
 A model that reviewed this found three checks looser than before: a lost row excused a text that nobody resent, any change excused a held text, and a run
 could pass without a text. All three are strict again, and a held text needs a cause among the later epochs.
 
-**Open (L531).** In seed 32523 a restored owner lacks an epoch. Of about 7,000 further seeds, five failed: 45311, 45796 and 48190 by a gap, 48460 by a loss, and
-48550 by secrecy. In 45311, a cancelled text makes a reader report one gap twice. The others are not analyzed. The model has no revoked owner, no client with several
-mailboxes, no release of a held text and no dismissal of a notice.
+[T495](T495-groups.md) has the later changes of the model, and what it lacks.

@@ -544,6 +544,13 @@ impl Model {
             }
             let unlisted_ids = Vec::from_iter(self.member_ids.difference(&listed_ids).copied());
             unlisted_ids.into_iter().for_each(|id| self.record_removal(id, "the confirmation omits"));
+            // Neither end knows of an earlier addition whose invitation is unread, even if the user has repeated it.
+            for id in iter_ids() {
+                let is_known = self.get_owner_group().members.iter().any(|member| member.id == id);
+                if !is_known && self.clients[id.0 as usize].group.is_none() {
+                    self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&id));
+                }
+            }
         } else if obstacle.is_none() {
             // A restored owner may not know that its original has begun to add a client.
             let newest = self.clients.iter().flat_map(|client| &client.group).map(|group| group.newest_epoch).max();
@@ -822,7 +829,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
-        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009,
+        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -864,7 +871,7 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::HoldAfterExclusion, Invariant::NoLoss, 17),
         (Rule::ReportOmittedText, Invariant::NoLoss, 331),
         (Rule::BindDepartureToEpoch, Invariant::NoFalseRemoval, 16),
-        (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 91),
+        (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 930),
         (Rule::StopAtExpiredStart, Invariant::Secrecy, 42),
         (Rule::WaitAfterRevocation, Invariant::Secrecy, 29),
         (Rule::HoldAfterConfirmation, Invariant::Secrecy, 1273),

@@ -1,0 +1,12 @@
+# L600: a timer erased a held text
+
+**Found** by two models that tested on real processes. In a group with a lifetime, a text was `delivered`, and then held because the members had rejected it.
+Its timer erased the only copy, also after its release.
+
+**Cause.** The timer started at the first delivery, and nothing stopped it.
+
+**Fix.** It stops whenever a group's text becomes unsent again, which includes a restart that loses its row. The next delivery starts it anew.
+
+**Test.** `rejected_text_outlasts_its_lifetime_while_it_is_held`.
+
+**Cost.** None. A lifetime that ends before the writer has read its exclusion still erases the text, since timers start at the delivery and run while a client is stopped.

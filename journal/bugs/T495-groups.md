@@ -1,0 +1,49 @@
+# T495: the groups' checks that had become looser
+
+A model that had not written those changes compared each check with that of release 0.4.0. Another model reviewed the result.
+
+## The model
+
+The old checks of order, gaps and loss are back unchanged for each pair of undisrupted clients, in `check_undisrupted_inbox`. They accept no notice. The old model checked no other pair,
+except for duplicates and the texts of a removed writer.
+
+| change | verdict |
+|---|---|
+| `NoLoss` excused revoked readers | So did the old model, which dropped them from every text's readers. They cannot fetch. |
+| It excused reported losses | The promise allows that. Any expiry excused all earlier texts, and now only those in the expired lines and cells. It still fails without `ReportLoss`. |
+| The modelled client gives the notice of an expiry itself | The real one is in the scan of `qpost-client`. `absence_beyond_the_retention_is_reported_as_a_loss` tests that. |
+| `Order` allowed a late text after a gap | Restored for undisrupted pairs. |
+| `NoFalseGap` had more causes | Restored for those pairs, with held texts as the only new cause. One other cause hid [W602](W602-gap-after-a-return.md), and is gone. |
+| `Progress` exempted held texts | Holding is ordered. A departure, a confirmation or a closing anywhere in the run excused it, and now only between the text's epoch and its hold. |
+| `Secrecy` exempted S530 | Removed with its [fix](S530-absent-through-a-revocation.md). A confirmation no longer excuses a removal that the writer has read. |
+| `RepeatAtEpochChange` was gone | It resent a text under a newcomer's key, which the audiences forbid. `LimitAudience` replaces it. |
+| `LowerExclusionRow` violated another invariant | It has a seed for each of the two. |
+| Pinned seeds named other runs | Each old scenario has a directed test: `client_that_reads_its_removal_before_its_invitation_writes_nothing` (167), `second_removal_is_pending_until_the_first_removed_writer_is_told` (1080), `removal_is_pending_again_after_a_restart_has_lost_it_and_a_later_addition` (1345), `rejected_text_in_a_reused_row_is_held_after_its_writer_is_added_again` (1588). |
+| Seed 32523 accepted any violation | It passes. |
+
+New seeds also showed errors of the model's expectations. Each correction accepts one further case:
+
+| seed | accepted |
+|---|---|
+| 50507 | A restored owner removes the members that report its original's closing. |
+| 70195, 108351 | A restored owner's closing or confirmation omits a client that it does not know. |
+| 51186 | A closing holds the texts if the queued removals leave no member. |
+| 62118, 101603, 109185 | A hold is caused by an epoch whose number is ahead of the round, or by the end of the epoch before an addition. |
+| 73348 | A text that a backup had queued before the first epoch is held, as the real client holds all unsaved ones. |
+| 74448 | A member's newest snapshot still waits in its mailbox, which the model reads at random. |
+| 105090 | A restored owner's list is not final while its original's snapshots are uncommitted. |
+| 106009 | A member that was added again, and has not replied in time, is removed by a reported list. |
+
+The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.
+
+## Other tests
+
+| change | verdict |
+|---|---|
+| A range replaced the exact number of a snapshot's epochs | It is exact again, for each number of writers. |
+| The size of `into_bytes()` was not asserted | Restored. |
+| No check that an unblocked client without a snapshot gets none | Restored. |
+| The store's notice came at the 65th key instead of the 64th | Correct: only the 65th displaces one. The test checks both rounds. |
+| The lab needs no reader for a held text | Holding is ordered. Any restore of the owner excused it, and now only one with a later list, or the writer's own. `hold_excuses_only_a_text_that_no_key_fits` plants four holds without a cause. |
+| The lab accepted a client from after the owner's backup for the rest of the run | Only until a list has it again. `member_from_after_the_backup_of_a_restored_owner_reads_nothing_after_its_removal` plants a read. The old checker accepted every reader after a restore. |
+| The browser test waited for the owner to read a departure | That hid [W571](W571-text-held-after-a-return.md), and is removed. |
