@@ -70,6 +70,8 @@ pub(super) enum QueuedChange {
     Return { id: ClientId, epoch: u64 },
     /// The owner has queued a text, whose audience has the earlier changes and no later addition.
     Text(MessageId),
+    /// The addition that a backup has queued. The original can have applied it from `member.first_epoch` on, and removed that member since.
+    RestoredAddition(Member),
 }
 
 /// The latest request of the user to add a member.
@@ -238,7 +240,7 @@ impl Ownership {
             (Some(_), None) => !delivery.is_suspended || delivery.round.is_some(),
             (None, _) => true,
         });
-        for member in members.iter().filter(|member| member.first_epoch == number) {
+        for member in members.iter().filter(|member| member.first_epoch > old_number) {
             // The client can have a key from an earlier membership.
             let round = self.deliveries.get(&member.id).and_then(|delivery| delivery.round);
             self.deliveries.insert(member.id, Delivery { round, queued_epoch: number, ..Delivery::NEW });
@@ -266,6 +268,14 @@ impl Ownership {
     }
 }
 
+/// Appends `new_member` to `members`, or gives its role to the membership that it has.
+fn add_member(members: &mut Vec<Member>, new_member: Member) {
+    match members.iter_mut().find(|member| member.id == new_member.id) {
+        Some(member) => member.is_writer = new_member.is_writer,
+        None => members.push(new_member),
+    }
+}
+
 /// Returns `members` after `changes`, which epoch `number` applies.
 fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> Vec<Member> {
     let mut members = members.to_vec();
@@ -273,11 +283,9 @@ fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> V
         match change {
             QueuedChange::Request(Change::Remove(id)) => members.retain(|member| member.id != id),
             QueuedChange::Request(Change::Add { id, is_writer }) => {
-                match members.iter_mut().find(|member| member.id == id) {
-                    Some(member) => member.is_writer = is_writer,
-                    None => members.push(Member { id, is_writer, first_epoch: number }),
-                }
+                add_member(&mut members, Member { id, is_writer, first_epoch: number })
             }
+            QueuedChange::RestoredAddition(member) => add_member(&mut members, member),
             QueuedChange::Departure { id, epoch } => members.retain(|member| {
                 member.id != id || (member.first_epoch > epoch && is_rule_enabled!(BindDepartureToEpoch))
             }),
@@ -433,9 +441,15 @@ impl Group {
     pub fn confirm_members(&mut self) -> Result<(), ChangeError> {
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
         let ownership = ownership.ok_or(ChangeError::NotOwner)?;
-        if ownership.restored_change_count.is_some() {
+        if let Some(change_count) = ownership.restored_change_count {
             if ownership.has_unread_snapshot {
                 return Err(ChangeError::UnreadSnapshots);
+            }
+            for change in ownership.changes.iter_mut().take(change_count) {
+                if let QueuedChange::Request(Change::Add { id, is_writer }) = *change {
+                    *change =
+                        QueuedChange::RestoredAddition(Member { id, is_writer, first_epoch: self.newest_epoch + 1 });
+                }
             }
             // The writers can know an epoch with further members.
             self.confirmed_epoch = u64::MAX;

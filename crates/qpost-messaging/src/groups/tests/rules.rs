@@ -517,6 +517,30 @@ fn restored_owner_tells_an_omitted_member_and_keeps_one_that_was_added_again() {
 }
 
 #[test]
+fn addition_that_a_backup_has_queued_undoes_no_later_removal() {
+    for is_removed in [false, true] {
+        let (mut original, member) = create_lagging_member(&mut Rng::seed_from_u64(39));
+        let (id, mut members) = (ClientId(3), [member]);
+        original.request_changes(&[Change::Add { id, is_writer: true }], 0).unwrap();
+        let mut restored = original.clone();
+        if is_removed {
+            apply_reading(&mut original, 3);
+            apply_change(&mut original, Change::Remove(id), 4);
+        }
+        apply_snapshots(&mut original, &mut members);
+        restored.handle_restore();
+        restored.handle_undecrypted_cell(ClientId(0), 30);
+        apply_reading(&mut restored, 9);
+        restored.confirm_members().unwrap();
+        apply_reading(&mut restored, 10);
+        assert!(restored.ownership.as_ref().unwrap().deliveries.contains_key(&id));
+        apply_snapshots(&mut restored, &mut members);
+        deliver_reply(&mut members[0], &mut restored);
+        assert_eq!(list_member_ids(&restored).contains(&3), !is_removed, "L531");
+    }
+}
+
+#[test]
 fn member_cannot_remove_another_with_a_forged_list() {
     let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
     member.member_lists[0].members.retain(|member| member.id != OTHER);
