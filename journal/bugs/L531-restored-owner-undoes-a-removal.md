@@ -18,9 +18,11 @@ newest epoch now needs the confirmation too. The confirmation repeats each notic
 
 **What no fix reaches.** If no device that knows of the removal replies, the owner's inputs equal those of a group without that removal whose members are
 gone. The user's confirmation then decides, as release 0.4.0 documented. Likewise, if only the removal is reported and not a later addition, the member is removed and told.
-A list restores no change of a role. A list of release 0.4.0 has no tag, so its holder waits until the user removes that member.
+A list restores no change of a role. A list of release 0.4.0 has no tag. An owner that is restored from that release takes the removals of such a list on trust, so a
+deviating member can then remove others once.
 
-**Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once.
+**Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,
+which no earlier list could end. It now dates from the backup. The same model found that writers waited for good on lists without a tag.
 
 **Tests.** `confirmation_of_a_restored_owner_lets_no_removed_member_read` runs whole clients. `directed_tests_fail_without_their_rules` removes
 `CollectMemberLists` and `RefuseRemovedMember`. The model forbids each removal that a writer has read to be undone for its texts.

@@ -148,6 +148,9 @@ pub(super) struct Ownership {
     pub is_sending_last_texts: bool,
     /// See [`Reading::list_key`].
     pub list_key: Option<Secret>,
+    /// The lists of earlier epochs have no tag, because this state was restored from release 0.4.0. It is `u64::MAX` from the
+    /// conversion until the next epoch.
+    pub first_tagged_epoch: u64,
     /// The rounds in which it has been online, and has waited for the replies to its confirmation.
     pub collection_round_count: u64,
 }
@@ -502,9 +505,16 @@ impl Group {
 
     /// Applies the `list` in a reply of `sender`, if this client has issued it.
     pub fn handle_earlier_list(&mut self, sender: ClientId, list: &MemberList) {
-        let key = self.ownership.as_ref().and_then(|ownership| ownership.list_key.as_ref());
-        if list.epoch < self.newest_epoch && key.is_some_and(|key| list.is_authentic(key, self.id)) {
+        let Some(ownership) = self.ownership.as_ref().filter(|_| list.epoch < self.newest_epoch) else { return };
+        if ownership.list_key.as_ref().is_some_and(|key| list.is_authentic(key, self.id)) {
             self.handle_late_list(list, sender);
+        } else if list.epoch < ownership.first_tagged_epoch && ownership.first_tagged_epoch <= self.confirmed_epoch {
+            // Such a list makes this client send no cell to a further one.
+            let mut list = list.clone();
+            list.members.retain(|listed| {
+                listed.first_epoch <= list.epoch && self.members.iter().any(|member| member.id == listed.id)
+            });
+            self.handle_late_list(&list, sender);
         }
     }
 
@@ -579,6 +589,8 @@ impl Group {
             (self.confirmed_epoch, self.missing_epoch) = (number, Some(number - 1));
             ownership.start_list_collection();
         }
+        ownership.first_tagged_epoch =
+            ownership.first_tagged_epoch.min(if self.confirmed_epoch > 0 { number } else { 0 });
         if has_removal(&self.members, &members) || self.confirmed_epoch == number {
             ownership.removal_epoch = number;
         }

@@ -76,6 +76,7 @@ impl V1Ownership {
             removal_epoch: newest_epoch,
             restored_change_count: self.restored_change_count,
             has_unread_snapshot: true,
+            first_tagged_epoch: u64::MAX,
             ..Ownership::default()
         }
     }

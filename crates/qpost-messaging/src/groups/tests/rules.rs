@@ -541,6 +541,16 @@ fn addition_that_a_backup_has_queued_undoes_no_later_removal() {
 }
 
 #[test]
+fn owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag() {
+    let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    member.member_lists[0].tag = [0; 16];
+    member.member_lists[0].members.push(Member { id: ClientId(9), is_writer: true, first_epoch: 1 });
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!((list_member_ids(&owner), owner.find_snapshot_recipient()), (vec![0, 1], None), "L531");
+}
+
+#[test]
 fn member_cannot_remove_another_with_a_forged_list() {
     let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
     member.member_lists[0].members.retain(|member| member.id != OTHER);
