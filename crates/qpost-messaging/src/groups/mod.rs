@@ -120,6 +120,7 @@ impl KnownEpoch {
 }
 
 /// An authentic cell.
+#[expect(clippy::large_enum_variant, reason = "no collection has it")]
 pub enum OpenedCell {
     /// Its writer or this client was removed before it was committed.
     Rejected,

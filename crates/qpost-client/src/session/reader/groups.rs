@@ -101,6 +101,7 @@ impl Reader {
             return Ok(());
         }
         self.latest_reading = Some(latest);
+        records.bound_reinstatement_row(latest.row_count)?;
         let (own_id, TableExtent { first_line, line_count, .. }) = (self.secret.get_id(), latest.table);
         if !view.epoch.announcers.is_empty() && records.find_group(ANNOUNCEMENTS_ID)?.is_none() {
             records.insert_group(&Group::create_announcements(own_id))?;

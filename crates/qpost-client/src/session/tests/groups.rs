@@ -339,3 +339,25 @@ fn text_that_the_original_and_its_restored_client_release_is_shown_once() {
     assert_eq!(network.list_states(2), [MessageState::Delivered]);
     assert_eq!(network.list_texts(0), ["text"], "W604");
 }
+
+#[test]
+fn reinstated_client_uses_no_key_of_an_invitation_from_before_its_revocation() {
+    let mut network = Network::new(3);
+    network.run_rounds(2.0);
+    network.simulation.crash_host(network.clients[1].host);
+    let changes = MemberChanges { add: format_names(&[1, 2]), ..Default::default() };
+    network.call_client(0, async |client| client.create_group("desk", changes).await).unwrap();
+    network.run_rounds(10.0);
+    network.servers.lock().client_orders.push(sign_online_revocation(ClientId(1)));
+    network.run_rounds(4.0);
+    network.change_members(0, &[], &[2]);
+    network.run_rounds(8.0);
+    network.simulation.crash_host(network.clients[0].host);
+    network.servers.lock().client_orders.push(sign_reinstatement(ClientId(1)));
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(10.0);
+    network.accept_group(1);
+    network.queue_group_text(1, "secret");
+    network.run_rounds(12.0);
+    assert_eq!(network.list_states(1), [MessageState::Queued], "S530: the removed member has the key of the text");
+}

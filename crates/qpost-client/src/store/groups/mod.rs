@@ -38,6 +38,8 @@ const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
 const KEY_EXPIRY_TIMES: Table<u64> = Table::with_version(201, 1);
 /// The Unix time in the latest order that has reinstated this client, and that the groups know of.
 const REINSTATEMENT_TIME: Table<u64> = Table::with_version(202, 1);
+/// The first row after that reinstatement, or `u64::MAX` until the next mailbox reply. An earlier invitation can be outdated.
+const REINSTATEMENT_ROW: Table<u64> = Table::with_version(204, 1);
 /// The number of identifiers that groups have had.
 const GROUP_COUNT: Table<u32> = Table::with_version(194, 1);
 /// Its text key encrypts [`GROUPS`]. It is replaced whenever an epoch's key is dropped.
@@ -189,7 +191,16 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.handle_group_event(Group::handle_own_revocation)?;
+        self.insert(REINSTATEMENT_ROW, SINGLE_KEY, &u64::MAX)?;
         self.insert(REINSTATEMENT_TIME, SINGLE_KEY, &unix_millis)
+    }
+
+    /// Lowers [`REINSTATEMENT_ROW`] to the `row_count` of a mailbox reply.
+    pub fn bound_reinstatement_row(&mut self, row_count: u64) -> Result<()> {
+        if row_count < self.get_single(REINSTATEMENT_ROW)? {
+            self.insert(REINSTATEMENT_ROW, SINGLE_KEY, &row_count)?;
+        }
+        Ok(())
     }
 
     /// Leaves or closes group `id`, and holds the texts that can no longer leave.

@@ -12,6 +12,7 @@ use qpost_protocol::{ClientId, SubmissionId};
 use qpost_rounds::Directory;
 
 use super::super::{Readable, Records, Transaction};
+use super::REINSTATEMENT_ROW;
 use crate::contacts::list_id_holders;
 use crate::error::Result;
 
@@ -107,6 +108,10 @@ impl Transaction<'_> {
         // A later snapshot can have been undecryptable before this one was read.
         if let Some(last_row) = self.find_last_undecrypted_row(owner)?.filter(|&last_row| last_row > row) {
             group.handle_undecrypted_cell(owner, last_row);
+        }
+        let reinstatement_row = self.get_single(REINSTATEMENT_ROW)?;
+        if row < reinstatement_row && !group.is_owned() {
+            group.handle_undecrypted_cell(owner, reinstatement_row);
         }
         self.find_displaced_invitation(&groups)?.map_or(Ok(()), |id| self.remove_invitation(id))?;
         let id = self.insert_group(&group)?;
