@@ -11,4 +11,8 @@ last of them, so no state has an operator above t.
 **Tests.** `second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold` failed with single joins, and now proposes them as a member does.
 `second_servers_of_five_operators_rejoin_together_after_a_restart` has running servers, and `joint_joins_obey_the_limits_of_single_ones` the refusals.
 
-**Cost.** Until the next commit, only the earlier members hold the mailboxes, so the doubled network tolerates one failure of those five.
+A model that tested this on processes found that the first version admitted servers that had stopped up to 3 rounds earlier, which stalled a healthy network. A member now discards
+the requests once they suffice, and proposes only a second complete set (`servers_that_wait_for_a_joint_join_…_are_not_admitted_after_they_have_stopped`).
+
+**Cost.** Until the next commit, only the earlier members hold the mailboxes, so the doubled network tolerates one failure of those five. The same model stalled it with two, as part of
+a crash of 30%. Waiting cannot help, since only members get shares, and those two failures would have stalled the five as well.

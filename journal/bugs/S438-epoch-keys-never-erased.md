@@ -21,6 +21,9 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
 `stall_restricts_a_superseded_key_with_graded_shares_and_loses_no_saved_message`.
 `paused_server_keeps_the_key_of_a_stalled_epoch_and_erases_it_later_within_its_limit` shows that nothing is erased early.
 
+A model that tested the first fix on processes found two more cases. A server that waited at its operator's limit downloaded no state, and now does when its certificate has expired
+(`servers_that_wait_for_a_joint_join_erase_their_keys_…`). A paused one could not follow a restart, and now does once that runs (`paused_server_erases_its_key_after_a_restart_of_the_network`).
+
 **Cost.** A paused server downloads one snapshot, or about ten in a month if an epoch stays open.
 
 ## A stopped server
@@ -36,5 +39,5 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
 A second model has checked this. A timeout, or an erasure at SIGTERM, is such a rule. The argument does not cover a key that is stored encrypted under a secret which the other servers share, and erase when the
 epoch closes. That would raise the disks needed from t + 1 to a quorum. It needs a sharing by every server in every epoch, and a recovery at every start, and was not tried.
 
-These count as stopped, since they get neither a state nor t + 1 refusals: a server whose known members have left, and a paused one whose network is restarted or whose
-remaining traffic does not suffice for a snapshot. A revoked server also keeps its chain key, and its shares of the mailboxes.
+These count as stopped, since they get neither a state nor t + 1 refusals: a server whose known members have left, and a paused one whose remaining
+traffic does not suffice for a snapshot. A revoked server also keeps its chain key, and its shares of the mailboxes.

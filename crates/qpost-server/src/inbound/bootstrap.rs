@@ -27,7 +27,7 @@ fn propose_join(Inbound { context, waiting_joins, .. }: &Inbound, request: JoinR
     }
     let joins = waiting_joins.lock().add_request(request, state, context.get_round());
     // A proposed transaction may omit `request`, whose server therefore keeps asking.
-    _ = context.propose_transaction(&joins);
+    _ = joins.map(|joins| context.propose_transaction(&joins));
     Err(Refusal::OperatorLimit)
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::Transaction;
 use super::state::{LedgerState, Rules};
-use super::transactions::require_condition;
+use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
 
 /// The most joins of one transaction. A network that has 5t to 5t + 4 members has at most 9 operators with t members.
 const MAX_JOINT_JOINS: usize = 9;
@@ -63,23 +63,35 @@ impl LedgerState {
     }
 }
 
-/// The latest authentic request of each server that this member has refused for the operator limit.
+/// The joins that this member has refused for the operator limit.
 #[derive(Default)]
-pub struct WaitingJoins(BTreeMap<ServerId, JoinRequest>);
+pub struct WaitingJoins {
+    /// The latest authentic request of each server.
+    requests: BTreeMap<ServerId, JoinRequest>,
+    /// The round in which `requests` sufficed and were discarded, so that their servers show that they still run.
+    confirmation_round: Option<Round>,
+}
 
 impl WaitingJoins {
-    /// Records `request`, and returns the joins of one waiting server of each operator that has exactly t members.
-    pub fn add_request(&mut self, request: JoinRequest, state: &LedgerState, round: Round) -> Transaction {
-        self.0.insert(request.credential.admission.get_id(), request);
-        self.0.retain(|_, request| {
+    /// Records `request`. Returns the joins of one waiting server of each operator that has exactly t members, once those are
+    /// allowed for the second time.
+    pub fn add_request(&mut self, request: JoinRequest, state: &LedgerState, round: Round) -> Option<Transaction> {
+        self.requests.insert(request.credential.admission.get_id(), request);
+        self.requests.retain(|_, request| {
             state.check_transaction(&request.build_transaction(), round) == Err(Refusal::OperatorLimit)
         });
-        let mut requests = Vec::from_iter(self.0.values());
+        let mut requests = Vec::from_iter(self.requests.values());
         requests.retain(|request| state.count_operator_members(&request.credential.admission, None) == state.threshold);
         // An operator's latest request replaces its others.
         requests.sort_by_key(|request| request.announcement.value.round);
         let get_operator = |request: &JoinRequest| request.credential.admission.grant.value.name.to_lowercase();
         let by_operator = BTreeMap::from_iter(requests.into_iter().map(|request| (get_operator(request), request)));
-        Transaction::JoinServers(by_operator.into_values().take(MAX_JOINT_JOINS).cloned().collect())
+        let requests = Vec::from_iter(by_operator.into_values().take(MAX_JOINT_JOINS).cloned());
+        state.check_joint_joins(&requests, round).ok()?;
+        self.requests.clear();
+        let is_confirmed =
+            self.confirmation_round.take().is_some_and(|start| start.abs_diff(round) <= ANNOUNCEMENT_ROUNDS);
+        self.confirmation_round = (!is_confirmed).then_some(round);
+        is_confirmed.then_some(Transaction::JoinServers(requests))
     }
 }

@@ -12,9 +12,10 @@ use qpost_runtime::Environment;
 use rand::seq::SliceRandom;
 
 use super::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
-use super::{EpochKeys, read_base_view};
+use super::{EpochKeys, MAX_STALLED_ROUNDS, read_base_view};
 use crate::identity::Identity;
 use crate::ledger::{ANNOUNCEMENT_ROUNDS, ChainStore, LedgerApplication, LedgerState};
+use crate::lineage::Fence;
 use crate::{ServerError, ServerOptions};
 
 /// The rounds after a process starts in which an announcement of an earlier one can reach the ledger.
@@ -58,7 +59,7 @@ pub async fn erase_closed_epoch_keys(environment: Environment, options: ServerOp
     let own_id = identity.admission.get_id();
     let epoch_keys = EpochKeys::open(&environment, own_id)?;
     let Some(base_view) = read_base_view(&environment, &identity)? else { return Ok(()) };
-    let chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
+    let mut chain_store = Arc::new(ChainStore::open(environment.disk.clone(), identity.network, identity.checkpoint)?);
     let mut application = LedgerApplication::new(environment.clock.clone(), chain_store.clone(), base_view);
     drop(application.restore_state(&environment).await?);
     let mut view = application.watch_view().borrow().clone();
@@ -68,7 +69,7 @@ pub async fn erase_closed_epoch_keys(environment: Environment, options: ServerOp
     let first_erasure_round = get_round() + ERASURE_DELAY_ROUNDS;
     let mut interval_rounds = parameters.epoch_rounds.saturating_add(STATEMENT_MARGIN_ROUNDS);
     let mut download_round = view.state.round.saturating_add(interval_rounds).max(first_erasure_round + 2);
-    let mut refusals = FinalRefusals::default();
+    let (fence, mut refusals) = (Fence::open(&environment, identity.network)?, FinalRefusals::default());
     while !epoch_keys.list_public_keys().is_empty() {
         environment.clock.sleep_until(parameters.get_round_time(download_round, 0.0)).await;
         let peers = view.state.members.iter().filter(|&(&id, _)| id != own_id).map(|(_, member)| member.get_endpoint());
@@ -78,12 +79,25 @@ pub async fn erase_closed_epoch_keys(environment: Environment, options: ServerOp
         let (downloads, bound) = (Downloads::default(), ThresholdBound::from_epoch(&view.state.epoch));
         let fetch_view = async |endpoint: Endpoint| {
             let mut peer = BootstrapPeer::connect_to(&environment, &identity, &endpoint, &options.traffic).await?;
-            peer.fetch_view(&environment, &chain_store, Some(&view), bound, &downloads).await
+            if peer.exchange_fences(&fence).await? <= view.state.get_lineage() {
+                let later = peer.fetch_view(&environment, &chain_store, Some(&view), bound, &downloads).await?;
+                return Ok((later, chain_store.clone()));
+            }
+            let store = Arc::new(ChainStore::create_in_memory(identity.network));
+            let later = peer.fetch_view(&environment, &store, None, ThresholdBound::default(), &downloads).await?;
+            // The next restart may continue this server's lineage if the higher one does not run.
+            let is_running = later.state.chain.certified.is_some()
+                && get_round().saturating_sub(later.state.round) <= MAX_STALLED_ROUNDS;
+            let is_latest =
+                later.state.get_lineage() == fence.get_lineage() && fence.get_lineage() > view.state.get_lineage();
+            (is_running && is_latest).then_some((later, store)).ok_or(JoinError::LineageStalled)
         };
         match contact_servers(|| endpoints.pop(), fetch_view).await {
-            Ok(later) if later.state.height >= view.state.height && later.state.round >= first_erasure_round => {
+            Ok((later, store))
+                if later.state.height >= view.state.height && later.state.round >= first_erasure_round =>
+            {
                 epoch_keys.erase_other_keys(&list_needed_keys(&later.state, own_id, true)).await?;
-                (view, refusals) = (Arc::new(later), FinalRefusals::default());
+                (view, chain_store, refusals) = (Arc::new(later), store, FinalRefusals::default());
             }
             Ok(_) => {}
             Err(failures) => refusals.record_failures(&view.state, &failures),

@@ -159,7 +159,10 @@ impl BootstrapPeer {
         match self.send_request(&Request::Join(announcement)).await {
             Ok(_) | Err(JoinError::Refused(Refusal::NotAdmitted)) => Ok(None),
             Err(JoinError::Refused(
-                refusal @ (Refusal::ThresholdDelayed | Refusal::ReplacementDelayed | Refusal::Rejected),
+                refusal @ (Refusal::ThresholdDelayed
+                | Refusal::ReplacementDelayed
+                | Refusal::OperatorLimit
+                | Refusal::Rejected),
             )) => Ok(Some(refusal)),
             Err(error) => Err(error),
         }

@@ -21,6 +21,7 @@ use qpost_protocol::admission::{Endpoint, KeyAnnouncement};
 use qpost_protocol::epoch::ThresholdBound;
 use qpost_protocol::incarnation::{Incarnation, IncarnationChange, MAX_LISTED_EPOCH_KEYS};
 use qpost_protocol::keys::{ExchangeKey, Signed};
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -273,6 +274,12 @@ impl MembershipTask<'_> {
             let (mut bootstrap_peer, lineage) = connect_to_current_peer(membership, &endpoint).await?;
             // Otherwise all known servers have left, and the next test asks the members of the bootstrap peer's state.
             if is_reachable && let Some(refusal) = bootstrap_peer.request_join(announcement.clone()).await? {
+                // A joint join needs the requests at one member, so this server asks all. It downloads only to erase its keys.
+                let is_view_current =
+                    lineage == context.lineage && view.state.has_current_certificate(context.get_round());
+                if refusal == Refusal::OperatorLimit && is_view_current {
+                    return Err(refusal.into());
+                }
                 tracing::info!("cannot join yet: {refusal}");
                 context.progress.lock().waiting_reason = Some(format!("cannot join yet: {refusal}"));
             }

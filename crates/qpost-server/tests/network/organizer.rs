@@ -251,9 +251,9 @@ fn monitor_counts_no_spare_server_while_too_few_signers_or_voters_have_their_dis
     }
 }
 
-#[test]
-fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
-    let mut cluster = Cluster::start_network(19, 10, ParameterChanges::default());
+/// Servers 10 to 14 have the operators of servers 0 to 4, which the restart keeps.
+fn restart_without_second_servers(changes: ParameterChanges) -> Cluster {
+    let mut cluster = Cluster::start_network(19, 10, changes);
     for index in 0..5 {
         let grant = cluster.network.organizer.invite_operators(&[(format!("operator{index}"), 1)]).unwrap().remove(0);
         let server = cluster.add_slot_server(&grant.select_slot(None).unwrap());
@@ -263,6 +263,12 @@ fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
+    cluster
+}
+
+#[test]
+fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
+    let mut cluster = restart_without_second_servers(ParameterChanges::default());
     cluster.send_text(0, 1);
     cluster.assert_all_read(10);
     (10..14).for_each(|server| cluster.restart_server(server));
@@ -358,4 +364,20 @@ fn second_attempt_restarts_a_split_network_whose_superseded_part_commits() {
         cluster.submit_order(order).map_err(|error| error.to_string())
     });
     assert!(matches!(&results, [Err(error), Ok(())] if error.contains("with a new survey")), "results is {results:?}");
+}
+
+#[test]
+fn servers_that_wait_for_a_joint_join_erase_their_keys_and_are_not_admitted_after_they_have_stopped() {
+    let mut cluster = restart_without_second_servers(ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
+    let names = cluster.list_files(10, "epoch-keys/");
+    (10..14).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(25);
+    let remaining = cluster.list_files(10, "epoch-keys/");
+    let has_old_key = names.iter().any(|name| remaining.contains(name));
+    cluster.crash_servers(10..14);
+    cluster.restart_server(14);
+    cluster.run_rounds(6);
+    assert_eq!((has_old_key, cluster.get_status(0).member_count), (false, 5));
+    (10..14).for_each(|server| cluster.restart_server(server));
+    (10..15).for_each(|server| cluster.wait_until_serving(server, 15));
 }

@@ -7,6 +7,7 @@ use qpost_server::ServerOptions;
 
 use crate::closing::has_first_key;
 use crate::cluster::{Cluster, ClusterOptions, ROUND};
+use crate::restart::sign_restart;
 
 fn count_bytes(traffic: &Traffic) -> u64 {
     traffic.get_totals().bytes_sent + traffic.get_totals().bytes_received + traffic.estimate_header_bytes()
@@ -92,4 +93,18 @@ fn paused_server_keeps_the_key_of_a_stalled_epoch_and_erases_it_later_within_its
     cluster.run_rounds(60);
     assert!(!has_first_key(&cluster, 3), "the paused server has its key of a closed epoch");
     assert!(count_bytes(&traffic) < limit.limit_bytes, "used_bytes is {}", count_bytes(&traffic));
+}
+
+#[test]
+fn paused_server_erases_its_key_after_a_restart_of_the_network() {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    restart_with_limit(&mut cluster, 3, Some(TrafficLimit { limit_bytes: 1_000_000, reset_day: 16 }));
+    cluster.run_rounds(2);
+    cluster.crash_servers(7..10);
+    cluster.run_rounds(3);
+    let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
+    cluster.submit_order(order).unwrap();
+    assert!(has_first_key(&cluster, 3));
+    cluster.run_rounds(45);
+    assert!(!has_first_key(&cluster, 3), "the paused server has its key of a closed epoch");
 }

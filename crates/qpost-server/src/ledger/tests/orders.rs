@@ -58,7 +58,7 @@ fn second_servers_of_all_operators_rejoin_after_a_restart_with_a_lower_threshold
         state.run_rounds(1, &state.get_member_set());
         for id in 5..10 {
             let joins = waiting.add_request(create_join_request(id, state.round), &state, state.round);
-            _ = state.try_transaction(joins);
+            _ = joins.map(|joins| state.try_transaction(joins));
             assert!(state.count_largest_operator() <= state.threshold);
         }
     }
