@@ -394,3 +394,13 @@ fn no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds
     assert_eq!((state.threshold, state.chain.get_signers().get_quorum()), (10, 53));
     assert_eq!((compute_weight(0..34), compute_weight(24..50)), (52, 52));
 }
+
+#[test]
+#[should_panic(expected = "H687")]
+fn signers_survive_a_crash_of_30_percent_directly_after_four_joins() {
+    let mut state = create_certified_state(10);
+    (10..14).for_each(|id| _ = state.try_join(id));
+    let member_count = state.members.len() as u16;
+    let survivors = create_set(3 * member_count / 10..member_count);
+    assert!(state.has_signer_quorum(&survivors), "H687: {} of {member_count} members certify nothing", survivors.len());
+}
