@@ -7,6 +7,6 @@ Its timer erased the only copy, also after its release.
 
 **Fix.** It stops whenever a group's text becomes unsent again, which includes a restart that loses its row. The next delivery starts it anew.
 
-**Test.** `rejected_text_outlasts_its_lifetime_while_it_is_held`.
+**Test.** `timer_of_a_delivered_text_stops_once_that_is_held`.
 
 **Cost.** None. A lifetime that ends before the writer has read its exclusion still erases the text, since timers start at the delivery and run while a client is stopped.

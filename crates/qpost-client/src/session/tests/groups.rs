@@ -251,7 +251,7 @@ fn confirmation_of_a_restored_owner_lets_no_removed_member_read() {
 }
 
 #[test]
-fn rejected_text_outlasts_its_lifetime_while_it_is_held() {
+fn timer_of_a_delivered_text_stops_once_that_is_held() {
     let mut network = start_group(3, &[1, 2]);
     let (id, lifetime_seconds) =
         (network.get_group(0).id, 12 * create_parameters().get_round_duration().as_secs() as u32);
@@ -259,13 +259,15 @@ fn rejected_text_outlasts_its_lifetime_while_it_is_held() {
     network.run_rounds(12.0);
     network.change_members(0, &[], &[1]);
     network.run_rounds(1.0);
-    let outbox_id = network.queue_group_text(1, "rejected");
-    network.run_rounds(8.0);
-    let outbox = network.call_client(1, Client::list_outbox).unwrap();
-    assert!(outbox[0].delivery.is_held && outbox[0].delivery.resend_count == 1, "the text was never delivered");
-    network.run_rounds(16.0);
-    let result = network.call_client(1, async |client| client.release_message(outbox_id).await);
-    assert_eq!(network.list_held_flags(1), [true], "L600: the timer has erased a held text: {result:?}");
+    network.queue_group_text(1, "rejected");
+    let id = network.get_group(1).id;
+    let mut states = Vec::from_iter((0..100).map(|_| {
+        network.run_rounds(0.1);
+        let messages = network.call_client(1, async |client| client.list_messages(id, u64::MAX, 1).await).unwrap();
+        (network.list_held_flags(1), messages[0].timer.unwrap().expiry_unix_millis.is_some())
+    }));
+    states.dedup();
+    assert_eq!(states, [(vec![false], false), (vec![false], true), (vec![true], false)], "L600");
 }
 
 #[test]

@@ -650,3 +650,20 @@ fn directed_tests_fail_without_their_rules() {
     }
     REMOVED_RULE.set(None);
 }
+
+/// The owner forgets the first exclusion at the original's reply.
+#[test]
+#[should_panic(expected = "W606")]
+fn writer_that_is_restored_from_before_two_exclusions_holds_its_rejected_text() {
+    let (mut owner, mut original) = create_lagging_member(&mut Rng::seed_from_u64(40));
+    let mut conversation = Conversation::default();
+    send_text(&mut original, &mut conversation, 3, 31).unwrap();
+    let mut restored = original.clone();
+    let changes = [Change::Remove(MEMBER), Change::Add { id: MEMBER, is_writer: true }].repeat(2);
+    (3..).zip(changes).for_each(|(round, change)| apply_change(&mut owner, change, round));
+    original.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 70);
+    assert_eq!(original.list_held_texts(&conversation.outgoing, 7), [3]);
+    deliver_reply(&mut original, &mut owner);
+    restored.handle_snapshot(take_snapshot(&mut owner, MEMBER), 80);
+    assert_eq!(restored.list_held_texts(&conversation.outgoing, 8), [3], "W606");
+}
