@@ -250,8 +250,8 @@ fn confirmation_of_a_restored_owner_lets_no_removed_member_read() {
     assert_eq!(network.get_group(3).member_count, 2);
 }
 
-#[test]
-fn timer_of_a_delivered_text_stops_once_that_is_held() {
+/// Returns a group with a lifetime of 12 rounds, whose writer 1 has queued a text before it can know of its removal.
+fn queue_rejected_text_with_lifetime() -> Network {
     let mut network = start_group(3, &[1, 2]);
     let (id, lifetime_seconds) =
         (network.get_group(0).id, 12 * create_parameters().get_round_duration().as_secs() as u32);
@@ -260,6 +260,12 @@ fn timer_of_a_delivered_text_stops_once_that_is_held() {
     network.change_members(0, &[], &[1]);
     network.run_rounds(1.0);
     network.queue_group_text(1, "rejected");
+    network
+}
+
+#[test]
+fn timer_of_a_delivered_text_stops_once_that_is_held() {
+    let mut network = queue_rejected_text_with_lifetime();
     let id = network.get_group(1).id;
     let mut states = Vec::from_iter((0..100).map(|_| {
         network.run_rounds(0.1);
@@ -362,4 +368,24 @@ fn reinstated_client_uses_no_key_of_an_invitation_from_before_its_revocation() {
     network.queue_group_text(1, "secret");
     network.run_rounds(12.0);
     assert_eq!(network.list_states(1), [MessageState::Queued], "S530: the removed member has the key of the text");
+}
+
+#[test]
+#[should_panic(expected = "L607")]
+fn rejected_text_is_held_although_its_lifetime_ends_before_its_writer_reads_its_removal() {
+    let mut network = queue_rejected_text_with_lifetime();
+    for _ in 0..100 {
+        if network.list_states(1) != [MessageState::Delivered] {
+            network.run_rounds(0.1);
+        }
+    }
+    assert_eq!(network.list_states(1), [MessageState::Delivered]);
+    network.simulation.crash_host(network.clients[1].host);
+    network.run_rounds(14.0);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(0.01);
+    network.call_client(1, Client::erase_expired_messages).unwrap();
+    network.run_rounds(12.0);
+    assert_eq!(network.get_group(1).membership, Membership::Removed);
+    assert!(network.list_held_flags(1) == [true] || network.has_loss_notice(1), "L607: nobody has the text");
 }
