@@ -249,3 +249,15 @@ fn growth_by_up_to_15_percent_during_a_turn_leaves_a_ledger_quorum_whether_the_g
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "H231")]
+fn any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn() {
+    let mut state = create_minute_state(16);
+    state.run_rounds(1, &create_set(0..16));
+    state.run_rounds(2, &create_set(4..16));
+    state.try_join(16).unwrap();
+    state.run_rounds(7, &create_set(4..17));
+    let running = create_set(0..17).difference(&create_set(4..9));
+    assert!(state.has_ledger_quorum(&running), "H231: 12 of 17 servers cannot decide a block");
+}
