@@ -88,7 +88,7 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         ("zero_dummy_tag", "tags"),
         ("tag_in_body", "bodies contain their tag"),
         ("sums_by_mail", "header"),
-        ("second_part_by_mail", "ready"),
+        ("second_part_by_mail", "has_second_part"),
         ("canary_with_mail", "header"),
         ("sums_by_group", "header"),
         ("announcement_after_mail", "announcement"),
@@ -100,7 +100,6 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     for control in [0, 1].map(|index| &report["controls"][index]) {
         assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("request")), "{control}");
     }
-    // The coalition first sees this control in the honest servers' reports, which do not name the field.
     let control = &report["controls"][11];
     assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("has_second_part")), "{control}");
 }
