@@ -31,4 +31,5 @@ round and the identifier alone. A request for a long fetch announces the cost at
 | Expired cells of one burst of 50,000 (L14; an earlier run had 6) | 0 | 3 |
 
 **Changed tests.** The record of widths in `whole_rows.rs` omits the scheduled half rows, so its healthy network has exactly two rounds with whole rows instead of
-at least three. The limit on the cost of one sweep in `mass_return.rs` now applies per batch, and that on their sum is unchanged.
+at least three. The limit on the cost of one sweep in `mass_return.rs` now applies per batch, so a sweep in a pass with half rows may cost 46 million
+multiplications instead of 23. That limit shows that only sweeps remain, by the size of their windows, which is unchanged. The limit on the servers' total work is unchanged too.
