@@ -17,16 +17,11 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A stored draft of over about 460 KB may be impossible to shorten on the page, because the request also has the earlier text.
 - After both ends were restored from backups of a release, the recipient counted one undecryptable cell although it had read all mail (may be L43).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
-- A second restore inherits the expiry of the first backup's ratchets. With a retention of 60 rounds, 6 of 16 pairs that restored and deleted at
-  random had undecryptable mail (one run). It looked like L43 and L94, but nobody isolated the cases.
-- A block that ends before a restored client has been online takes its inbox indices from an uncorrected clock (W139).
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
-- On a full disk, a follower of the inbox may skip a message of a contact that is blocked and later unblocked.
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
-- A block may leave `undelivered_message_count` stuck behind a held predecessor, and `--block --cancel-held` may skip messages in flight.
-- `forget-backups` after the store's removal may tell no contact.
+- A block may leave `undelivered_message_count` stuck behind a held predecessor.
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
 - With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
   Those that kept the genesis agree with each other, and so regard themselves as caught up. They decide and acknowledge nothing.
@@ -48,7 +43,7 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - Five of about 7,000 seeds of the group model fail. One of them, which reports a reader outside the audience, has not been analyzed.
 - **Mail**
   - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
-  - A blocked sender's unread cell keeps a restored client's backup secret after a message has disappeared (`expire_backup_secret`).
+  - Clearing a draft erases no key, so an unlocked device may reveal its text until the conversation's next deletion.
   - A kill during `confirm_backup` leaves a temporary copy of the backup beside it.
 - **Restarts**
   - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
@@ -57,6 +52,19 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
 - **The page**
   - If the lifetime is switched off while its dialog shows the earlier value, confirming that value does nothing (one run).
   - After a wipe, the page advises `qpost open` for a new link.
+
+## Settled leads on mail
+
+A model settled these.
+
+| lead | finding |
+|---|---|
+| A second restore inherited the expiry of the first backup's ratchets. | Real, and fixed (`ratchets_of_each_of_two_restored_backups_have_their_own_expiry`). |
+| A blocked sender's cell kept the backup secret. | Real, and fixed (`cell_of_a_blocked_contact_does_not_keep_the_backup_secret_after_a_deletion`). |
+| An unblocking after a restore took indices from an uncorrected clock. | Already fixed (`unblocking_after_a_restore_takes_no_index_from_an_uncorrected_clock`). |
+| On a full disk, a follower skipped a hidden message. | Already fixed (`follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded`). |
+| `forget-backups` after the store's removal tells no contact. | Real, and [documented](../docs/device.md#what-a-backup-can-read). The client no longer knows its contacts. |
+| A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
 
 ## Settled leads on restarts
 
