@@ -8,7 +8,9 @@ its expiry.
 **Fix.** Within one boot, timers count the uptime, which Linux continues during a suspension. Only the rest of the device clock's
 change can be a correction. A step back therefore no longer hides the time since the last write either.
 
-**Test.** `timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back`.
+A model that tested this fix erased messages with one command in a time namespace, whose uptime has an offset (L630). That offset is now subtracted.
+
+**Tests.** `timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back`, `offset_of_a_time_namespace_is_parsed`.
 
 **Open across a reboot, and on other systems than Linux.** Take a clock that is 58 minutes slow, and a timer of 60 minutes. The device
 is off for 61 minutes, or for 3 minutes during which the clock is corrected. The store, the clock and the uptime are then equal in both

@@ -102,6 +102,8 @@ pub struct Text {
     pub rank: usize,
     /// The number of cells before each of its releases.
     pub release_cell_counts: Vec<usize>,
+    /// The cells that were submitted while it was held. The last range of a held text has no end.
+    pub held_cells: Vec<std::ops::Range<usize>>,
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
@@ -135,6 +137,8 @@ pub struct ShownText {
     missing_count: u64,
     /// Whether a timeout or the user has ended a wait.
     is_forced: bool,
+    /// Whether a fetched cell of it was submitted during the hold of an earlier text that is released now, which its header then does not count.
+    omits_held_text: bool,
     first_row: usize,
 }
 
@@ -262,7 +266,12 @@ impl Simulation<'_> {
             let first_row = *self.logs[side].fetched[&index].rows.keys().next().unwrap();
             self.print_trace(side, format_args!("shows text {index} with missing_count {missing_count}"));
             let ranks = self.logs[side].fetched[&index].get_rank_bounds();
-            let shown = ShownText { index, ranks, missing_count, is_forced, first_row };
+            let earlier = self.texts.iter().filter(|text| text.sender != side && text.rank < ranks[0]);
+            let omits_held_text = earlier.flat_map(|text| &text.held_cells).any(|cells| {
+                let is_submitted = |&row: &usize| cells.contains(&self.network.rows[row].cell_index);
+                cells.end < usize::MAX && self.logs[side].fetched[&index].rows.keys().any(is_submitted)
+            });
+            let shown = ShownText { index, ranks, omits_held_text, missing_count, is_forced, first_row };
             self.check_invariant(Invariant::AtMostOnce, !self.logs[side].is_shown(index));
             self.check_invariant(Invariant::TrueCancellation, !self.texts[index].cannot_arrive);
             match self.logs[side].shown.iter().find(|other| other.ranks[0] > ranks[1]) {
@@ -292,6 +301,7 @@ impl Simulation<'_> {
         self.check_invariant(
             Invariant::LateOnlyAfterGap,
             follows_gap
+                || successor.omits_held_text
                 || self.is_restored[1 - side]
                 || self.texts[shown.index].vacated_ranks.contains(&shown.ranks[0]),
         );
@@ -299,7 +309,7 @@ impl Simulation<'_> {
 
     fn check_newest_text(&self, side: usize, shown: &ShownText) {
         let (log, sender) = (&self.logs[side], 1 - side);
-        if self.is_restored[sender] || !self.is_in_order(shown.index, shown.ranks) {
+        if self.is_restored[sender] || shown.omits_held_text || !self.is_in_order(shown.index, shown.ranks) {
             return;
         }
         let skips_complete_text = self.iter_withheld(side).any(|(index, _)| self.texts[index].rank < shown.ranks[0]);
@@ -309,7 +319,8 @@ impl Simulation<'_> {
         let skipped = Vec::from_iter(skipped);
         let is_awaited = |index: &usize| self.unconfirmed[sender].contains(index) && !self.texts[*index].was_suspended;
         self.check_invariant(Invariant::WaitsForResend, shown.is_forced || !skipped.iter().any(is_awaited));
-        let has_cancelled_text = log.shown.iter().any(|other| !self.is_in_order(other.index, other.ranks));
+        let has_cancelled_text =
+            log.shown.iter().any(|other| other.omits_held_text || !self.is_in_order(other.index, other.ranks));
         self.check_invariant(
             Invariant::ExactMissingCount,
             has_cancelled_text || shown.missing_count == skipped.len() as u64,

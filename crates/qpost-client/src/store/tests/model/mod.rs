@@ -142,7 +142,7 @@ fn seeds_with_moves_violate_no_invariant() {
 #[test]
 fn retracted_header_and_resends_and_late_cells_of_a_moved_client_violate_no_invariant() {
     let scenarios = [340_697, 340_729].map(Scenario::generate_with_moves);
-    for scenario in scenarios.into_iter().chain([Scenario::generate_with_frequent_restores(231_014)]) {
+    for scenario in scenarios.into_iter().chain([231_014, 331_417].map(Scenario::generate_with_frequent_restores)) {
         assert_eq!(find_violation(&scenario, None), None, "seed {}", scenario.seed);
     }
 }
