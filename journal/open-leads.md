@@ -14,7 +14,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
 - If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
-- A stored draft of over about 460 KB may be impossible to shorten on the page, because the request also has the earlier text.
 - After both ends were restored from backups of a release, the recipient counted one undecryptable cell although it had read all mail (may be L43).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
@@ -49,9 +48,6 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
     (`restart_of_a_selected_minority_keeps_the_rows_from_before_the_split`). By the code, a survivor's rows count only if it has them in the selected part's code.
   - A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota and a possible second copy (one run).
-- **The page**
-  - If the lifetime is switched off while its dialog shows the earlier value, confirming that value does nothing (one run).
-  - After a wipe, the page advises `qpost open` for a new link.
 
 ## Settled leads on mail
 
