@@ -32,14 +32,12 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
 - **Groups and announcements**
-  - `Notice::into_bytes` drops a writer's exclusions first when it trims the snapshot of a large group.
   - A returning writer may pass its barrier before it polls a mailbox that was added meanwhile, and so miss a removal. Five schedules did not show it.
   - An epoch's number is the round of the owner's fetch. If that reply is over a round late, an addition may fall within the audience of an earlier text.
   - An announcer that is away for two retention periods during a long announcement sends only the rest, which is `delivered` and never shown.
   - A member that accepted late withheld two new texts for over 20 rounds, behind expired predecessors (one run).
   - A writer that 0.4.0 blocked is told only once its epoch ends. A member that has blocked the owner gets no notice when that owner is revoked.
   - An online member whose writers have over three pages in one column may get false notices of loss (one inconclusive run).
-  - Five of about 7,000 seeds of the group model fail. One of them, which reports a reader outside the audience, has not been analyzed.
 - **Mail**
   - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
   - Clearing a draft erases no key, so an unlocked device may reveal its text until the conversation's next deletion.
