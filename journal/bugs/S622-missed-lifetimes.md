@@ -8,7 +8,7 @@
 | L623 | The owner set 10 s and then "off". An offline writer's later text was erased on its own device. | The writer waited for the unread cells of the group's identifier, which has none. It also ignored a longer setting in a snapshot. | Writers and readers wait for the owner's cells and the group's earlier lines. Every stated setting enters the history. |
 | S624 | A text that was released after an unfetched change stayed at its writer only. | The writer used the time of writing, and the recipient that of the release. | Both use the header's. |
 | L625 | A member that was removed while the owner turned the lifetime off kept the old one, and its later texts were erased everywhere. | A snapshot could only shorten a lifetime, and nobody resends a group's notice. | A member adopts any later setting of a snapshot. |
-| S628 | A group's text that was shown while its timer waited for unread cells got one that never started. | The fix of L623 deferred the timer past the showing. | The showing is recorded, and the timer starts once it is decided. A running timer that is shortened restarts. |
+| S628 | A group's text that was shown while its timer waited for unread cells got one that never started. | The fix of L623 deferred the timer past the showing. | The text is listed with its probable lifetime, its showing is recorded, and the timer starts once it is decided. A running timer that is shortened restarts. |
 | S629 | A restored owner lost the group's lifetime, while the members kept it. | Only its own expired snapshots had the setting. | It adopts a shorter one from a member's text, if that is from before the restore. |
 
 The first fix of [L542](L542-backdated-lifetime.md) let every offline change start in its client's next round, so the text of S622 would have

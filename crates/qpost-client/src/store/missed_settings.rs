@@ -55,10 +55,17 @@ impl<Raw: Readable> Records<Raw> {
             || self.find_group_scan(peer)?.is_some_and(|scan| scan.has_unread_lines(later_line_count)))
     }
 
+    /// Returns the setting that a received message in [`PENDING_TIMERS`] gets unless an unread cell has another.
+    pub(super) fn find_pending_setting(&self, reference: MessageReference) -> Result<Option<TimerSetting>> {
+        let MessageReference::Inbox(_) = reference else { return Ok(None) };
+        let mut timers = self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?.into_iter();
+        let Some((peer, .., unix_millis)) = timers.find(|timer| timer.2 == reference) else { return Ok(None) };
+        Ok(self.load_setting_history(peer)?.find_longest_setting(unix_millis))
+    }
+
     /// Returns whether received message `index` is in [`PENDING_TIMERS`], and has not been shown since.
     pub(super) fn has_unshown_pending_timer(&self, index: u64) -> Result<bool> {
-        let timers = self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?;
-        Ok(timers.iter().any(|&(_, _, reference, _)| reference == MessageReference::Inbox(index))
+        Ok(self.find_pending_setting(MessageReference::Inbox(index))?.is_some()
             && self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))?.is_none())
     }
 

@@ -116,6 +116,13 @@ impl<Raw: Readable> Records<Raw> {
 
     pub(super) fn find_message_timer(&self, reference: MessageReference) -> Result<Option<MessageTimer>> {
         let timer = self.get(TIMERS, reference.get_key())?;
+        // A program reports the showing only of a message with a timer.
+        if timer.is_none_or(|timer| timer.setting.lifetime_seconds.is_none())
+            && let Some(TimerSetting { lifetime_seconds: lifetime_seconds @ Some(_), .. }) =
+                self.find_pending_setting(reference)?
+        {
+            return Ok(Some(MessageTimer { lifetime_seconds, expiry_unix_millis: None, is_change: false }));
+        }
         let Some(StoredTimer { setting: TimerSetting { lifetime_seconds, .. }, is_change, expiry_unix_millis, .. }) =
             timer
         else {

@@ -127,7 +127,7 @@ fn missed_lifetime_of_a_group_text_that_has_been_shown_starts_without_another_sh
         let (party, setting) = if has_running_timer { (writer, long) } else { (reader, short) };
         party.update(|records| records.recover_timer_setting(group.id, setting));
         send_group_text(&parties, (&group, 1), 10, None);
-        run_call(reader.client.record_shown_messages(crate::ShownMessages { indices: vec![0], ..Default::default() }));
+        run_call(reader.client.list_inbox(0));
         reader.receive_group_setting(&group, short, UnreadSender(None));
         assert_eq!(reader.expire_messages(2), (0, 0), "S628: has_running_timer is {has_running_timer}");
     }
