@@ -284,11 +284,8 @@ impl Transaction<'_> {
             && self.get_group(peer)?.owner == Some(self.mailbox_ids[0])
             && self.can_have_lost_setting(carried_setting)?
         {
-            self.record_setting(peer, carried_setting)?;
-            self.update_group(peer, |_, group| {
-                group.requeue_snapshots();
-                Ok(())
-            })?;
+            // The member chooses the time that it states, so only a new change spares the earlier texts.
+            self.change_timer_setting(peer, carried_setting.lifetime_seconds)?;
         }
         let new_setting = self.get_timer_setting(peer)?;
         let is_recovered =
