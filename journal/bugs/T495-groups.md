@@ -34,9 +34,9 @@ New seeds also showed errors of the model's expectations. Each correction accept
 | 105090 | A restored owner's list is not final while its original's snapshots are uncommitted. |
 | 106009 | A member that was added again, and has not replied in time, is removed by a reported list. |
 
-Of the seeds 200000 to 210099, which had not run before those corrections, five fail, and two send no text. Seed 203743 shows [W606](W606-restored-writer-lacks-an-exclusion.md). By their
-logs, the other four are further errors of the expectations, and are not corrected: a backup's unsent text is held (200059, 205332), a twice restored owner reports a text that it
-has rejected (206726), and a member that is restored from before its return leaves again (207317).
+Of the seeds 200000 to 210099, which had not run before those corrections, five fail, and two send no text. Seed 203743 shows [W606](W606-restored-writer-lacks-an-exclusion.md). The
+other four were further errors of the expectations, which now accept them: a backup's unsent text is held (200059, 205332), a twice restored owner reports a text that it
+has rejected (206726), and a member that is restored from before its return leaves again (207317). No range of 10,000 new seeds has passed at its first run.
 
 The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.
 

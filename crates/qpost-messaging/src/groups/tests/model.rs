@@ -151,6 +151,8 @@ struct Model {
     has_confirmed: bool,
     /// The round of each client's latest addition.
     addition_rounds: BTreeMap<ClientId, Round>,
+    /// The texts that a restored backup had queued, and not sent.
+    backup_texts: BTreeSet<usize>,
     /// The round and the client of each departure.
     departures: Vec<(Round, ClientId)>,
     /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round.
@@ -203,6 +205,7 @@ impl Model {
             departed_ids: BTreeSet::new(),
             has_confirmed: false,
             addition_rounds: BTreeMap::new(),
+            backup_texts: BTreeSet::new(),
             departures: Vec::new(),
             silent_ids: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
@@ -343,6 +346,12 @@ impl Model {
         self.restore_rounds.insert(id, self.network.round);
         self.disrupted_ids.extend(iter_ids().filter(|&other| other == id || id == OWNER));
         self.log_event(format!("restore {id}"));
+        let client = &self.clients[id.0 as usize];
+        let queued_texts = client.outbox.iter().filter(|(_, (_, state))| *state == MessageState::Queued);
+        self.backup_texts.extend(queued_texts.map(|(&index, _)| index));
+        if id != OWNER && client.group.as_ref().is_some_and(|group| group.membership == Membership::Left) {
+            self.record_removal(id, "the backup precedes the return of");
+        }
         for blocked_id in self.clients[id.0 as usize].blocked_ids.clone() {
             self.record_removal(blocked_id, "the backup blocks");
         }
@@ -642,8 +651,12 @@ impl Model {
             _ => None,
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
-        // A restart can cause a resend that follows the reader's own removal.
-        let is_excluded = client.excluded_indices.contains(&index) && !self.network.rollbacks.is_empty();
+        // A restart can cause a resend that follows the reader's own removal. A restored owner can read an exclusion of its original
+        // that has never reached the writer.
+        let is_restored_owner =
+            client.group.as_ref().is_some_and(Group::is_owned) && self.restore_rounds.contains_key(&OWNER);
+        let is_excluded =
+            client.excluded_indices.contains(&index) && (!self.network.rollbacks.is_empty() || is_restored_owner);
         // A restored writer can lack a text that it had to resend.
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
             || keys.contains(&false)
@@ -729,8 +742,8 @@ impl Model {
             || self.departures.iter().any(|&(other, id)| id == writer && (epoch..=round).contains(&other))
             || self.confirmed_epochs.iter().any(|number| (epoch + 1..=round).contains(number))
             || is_closed_at_once
-            // It was queued in the backup before the first epoch. The real client holds each unsaved text of a backup.
-            || (epoch == 0 && self.restore_rounds.get(&writer).is_some_and(|&other| other <= round))
+            // The real client holds each unsaved text of a backup.
+            || self.backup_texts.contains(&index)
     }
 
     /// Checks that the undisrupted client `id` shows the texts of the undisrupted `writer` in order, whatever notices it has. Only a
@@ -829,7 +842,8 @@ fn formerly_failing_seeds_violate_no_invariant() {
         59, 88, 123, 181, 185, 235, 245, 301, 313, 404, 484, 502, 918, 1021, 1050, 1080, 1081, 1292, 1345, 1588, 1635,
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
-        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185,
+        70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
+        205332, 206726, 207317,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);

@@ -667,3 +667,25 @@ fn writer_that_is_restored_from_before_two_exclusions_holds_its_rejected_text() 
     restored.handle_snapshot(take_snapshot(&mut owner, MEMBER), 80);
     assert_eq!(restored.list_held_texts(&conversation.outgoing, 8), [3], "W606");
 }
+
+#[test]
+#[should_panic(expected = "S608")]
+fn member_cannot_remove_another_after_a_restore_from_release_0_4_0() {
+    let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    member.member_lists[0].members.retain(|member| member.id != OTHER);
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!(list_member_ids(&owner), [0, 1, 2], "S608");
+}
+
+/// Client 2 is added in round 2.
+#[test]
+#[should_panic(expected = "S609")]
+fn newcomer_learns_no_time_of_a_text_from_before_its_addition() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(41));
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 1, 70).unwrap();
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
+    writer.update_audiences(&mut conversation.outgoing);
+    assert!(poll_permit(&mut writer, &conversation, 8).is_none_or(|permit| permit.omissions.is_empty()), "S609");
+}
