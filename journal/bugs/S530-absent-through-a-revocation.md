@@ -13,4 +13,5 @@ as well (`reinstated_client_uses_no_key_of_an_invitation_from_before_its_revocat
 **Test.** `writer_that_was_absent_from_its_revocation_to_its_reinstatement_uses_no_key_of_a_removed_member`, on whole clients. Its predecessor gave the writer no
 input, and so could not pass. The model has lost its exemption.
 
-**Cost.** A client that release 0.4.0 has reinstated waits once more for each owner, at the next order. No request changes.
+**Cost.** A client that release 0.4.0 has reinstated waits once more for each owner, at the next order. So does a returning client for a group that was created between its
+reinstatement and its return, since an order has no row. No request changes.
