@@ -14,5 +14,4 @@ last of them, so no state has an operator above t.
 A model that tested this on processes found that the first version admitted servers that had stopped up to 3 rounds earlier, which stalled a healthy network. A member now discards
 the requests once they suffice, and proposes only a second complete set (`servers_that_wait_for_a_joint_join_…_are_not_admitted_after_they_have_stopped`).
 
-**Cost.** Until the next commit, only the earlier members hold the mailboxes, so the doubled network tolerates one failure of those five. The same model stalled it with two, as part of
-a crash of 30%. Waiting cannot help, since only members get shares, and those two failures would have stalled the five as well.
+**Cost.** Until the next commit, only the earlier members hold the mailboxes, so the doubled network tolerates one failure of those five. That is [H688](H688-crash-after-a-joint-join.md).

@@ -13,7 +13,7 @@ earlier test on the present code. The other verdicts come from the diffs. A test
 | 24f658c6 | So has the reading between slow shuffles. | Run: the text was unread after 60 rounds. `mail_is_read_between_slow_shuffles_of_300_mailboxes` passes since the changes for H281. |
 | 1e82cbc4 | 5,000 cells have 1,500 rounds instead of 1,200. | Run: it passes. `one_mailbox_reads_5000_cells_through_pages_at_the_full_rate_with_400_clients_online` has 1,200 again. |
 | dc73d3d5 | A power loss that includes the leader may cost 1.3 s more than a crash, instead of 1 s. | The limit was never met, but invariant 6 allows no difference at all. Run: 2,670 against 1,567 ms. `power_loss_of_a_fifth_with_the_leader_delays_a_commit_by_at_most_a_second_more_than_their_crash` [passes now](T492-slow-shuffle-and-lost-leader.md). |
-| a5f3caab | The healing gives a wiped and forgotten server a `bootstrap` setting. | A server must recover from the loss of any file but its key. Run: it stays stranded. `wiped_server_that_the_ledger_has_forgotten_joins_by_itself` † |
+| a5f3caab | The healing gives a wiped and forgotten server a `bootstrap` setting. | A server must recover from the loss of any file but its key. Run: it stays stranded. `wiped_server_that_the_ledger_has_forgotten_joins_by_itself` passes since its [fix](T492-wiped-founder.md). |
 | 55a96c13 | The checker adds cycles of strides, so 6 cells have 62 rounds instead of 14 with 5,000 clients. | Run in the reading model, without faults or canaries: six cells that share a column meet 14 rounds. `six_cells_of_one_column_are_read_within_14_rounds_with_5000_clients_online` |
 
 The checker keeps the term of 55a96c13, which applies only after 4,096 rows, and which also cut the deadline of 100 cells from 3,128 rounds to 296. It derives the

@@ -370,6 +370,7 @@ fn second_attempt_restarts_a_split_network_whose_superseded_part_commits() {
 fn servers_that_wait_for_a_joint_join_erase_their_keys_and_are_not_admitted_after_they_have_stopped() {
     let mut cluster = restart_without_second_servers(ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
     let names = cluster.list_files(10, "epoch-keys/");
+    assert!(!names.is_empty());
     (10..14).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(25);
     let remaining = cluster.list_files(10, "epoch-keys/");
