@@ -14,7 +14,7 @@ fail under the rules of 0.4.0. Both test the ledger alone.
 **Cost.** Replacing a lost 30% can raise t by up to 5% until an order lowers it. By calculation, a round of 500 servers then needs 347 instead of 334.
 
 **What remains.** A model then stalled 16 servers on processes with one join, two rounds after 4 had stopped. That join replaced a member that was not silent yet, and the floor then removed
-another. `any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn` is expected to fail. The floor could keep the members that a turn needs, which was not tried.
+another. `any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn` is expected to fail. A floor that counts recently removed servers passed it, but failed two other tests of the floor.
 
 If the stored mail does not allow a higher t, the join replaces a sleeping member as before. Refusing it would keep a network from replacing lost servers.
 A join could also state whether it is a replacement, which would cover any growth. That needs a new grant, and was not built.

@@ -8,6 +8,7 @@ returned. The monitor reported the outage, but counted 7 live servers instead of
 **Cause.** The signers were still the 10 founders, which tolerate 3 crashes. The wait of [H682](H682-crash-after-joins.md) counts only the holders of the mailboxes. The monitor probably
 subtracts the crashed servers twice, as absent members and as unreachable key holders of the last certified epoch.
 
-**Not tried.** A join could wait while `count_spare_signers` is below 30% of the new size, and a handover is under way.
+**Tried, not kept.** A rule that delays a join while `count_spare_signers` is below 30% of the new size passed the test below. Three other tests of the ledger then failed, whose servers
+join without a handover.
 
 **Test.** `signers_survive_a_crash_of_30_percent_directly_after_four_joins` is expected to fail. The monitor's count has no test.

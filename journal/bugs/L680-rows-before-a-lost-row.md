@@ -8,6 +8,7 @@ first. Release 0.4.0 failed every window that spanned the row. A row is lost onc
 **What changed.** The monitor advised only to wait, and the guide not to restart a network that delivers mail. Both now name the restart, which voids the lost row alone
 (`restart_that_the_monitor_advises_makes_the_mail_before_a_destroyed_row_readable`).
 
-**Not tried.** Windows that omit ranges in their middle. The own ages, the sweep and the pages of the sender table would all have to skip them.
+**Tried, not kept.** Windows that omit one range in their middle passed the test below, but their headers exceeded the padding. They also left out the rows between two gaps, and
+the earlier pages of the sender table.
 
 **Test.** `mail_before_a_row_that_no_server_has_is_read` is expected to fail.
