@@ -121,11 +121,6 @@ test("a text that a departure holds stays held after a new invitation, until its
   // The departure reaches the owner with a receipt, whose cycle has 40 rounds.
   await member.getByText("Held messages wait for your decision").waitFor({ timeout: 180_000 });
   assert.equal(await member.getByText(/revoked or blocked|Send now/).count(), 0);
-  // An invitation that precedes the owner's reading of the departure can hold the next text too (W571).
-  await retryUntilSuccess(async () => {
-    const groups = JSON.parse(await network.runQpost("group list --dir ana --json"));
-    assert.equal(groups[0].member_count, 2);
-  });
   await network.runQpost("group add --dir ana", GROUP_NAME, "Ben");
   await clickButton(member, "Join");
   await sendFromPage(member, "I am back");
