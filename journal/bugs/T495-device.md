@@ -12,4 +12,5 @@ A model that had not written these changes compared each with release 0.4.0.
 | `device.test.js`, **Mark all as read** | It dispatched the click to a button that could be hidden. | Restored. The test first gets two further unread messages, since its scrolling had left none. |
 | `device.test.js`, the wipe | The page came from the disk, because the exiting client serves it for only 1.5 s. | The old check was right, and showed a race of the product. The lock screen now shows the result without a reload, and the test uses the client's own page. `exiting_daemon_serves_its_page_but_no_mail` covers the 1.5 s. |
 
-In the test of a stop, which 0.4.0 did not have, the reloaded page still comes from the disk.
+In the test of a stop, which 0.4.0 did not have, the reloaded page still comes from the disk. That document used to serve the
+following tests too, so the test now ends with a reload from the client.

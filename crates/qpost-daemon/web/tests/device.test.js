@@ -164,6 +164,9 @@ test("a stopping client is not shown as one that still sends", async () => {
   assert.equal(hasShownLockScreen, false);
   await page.context().unrouteAll({ behavior: "wait" });
   daemon = network.startProcess("client run --dir ana");
+  await page.getByRole("button", { name: /^client0/ }).waitFor();
+  // The later tests must use the client's own page.
+  await page.reload();
   await openConversation();
 });
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use qpost_client::{Identity, Passphrase};
 
 use crate::device::{PASSPHRASE, WIPE_COMMAND, list_names, start_daemon, wait_for_api};
 use crate::stored_formats::copy_stored_directories;
@@ -202,17 +203,44 @@ fn wipe_of_a_running_client_succeeds_during_the_hash_of_a_new_passphrase() {
 }
 
 #[test]
-fn wipe_of_a_running_client_succeeds_during_the_hash_of_a_backup() {
+fn backup_that_waits_for_the_store_releases_its_keys_at_a_lock() {
     let directory = copy_stored_directories("0.2.0");
     let root = directory.path();
-    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
-    wait_for_api(root);
-    let backup = start_daemon(root, "client backup --dir client backup.bin");
+    let store_lock = File::create(root.join("client/store.lock")).unwrap();
+    store_lock.lock().unwrap();
+    let mut backup = start_daemon(root, "client backup --dir client backup.bin");
     wait_for_hash(&backup);
-    send_signal(&backup, Signal::SIGSTOP);
-    let mut wipe = KillOnDrop(create_command(root, WIPE_COMMAND).spawn().unwrap());
-    // The daemon's API has ended by then.
-    std::thread::sleep(3 * SUSPENSION_DURATION);
-    send_signal(&backup, Signal::SIGCONT);
-    assert!(wipe.0.wait().unwrap().success() && !root.join("client").exists(), "S647");
+    // A lock during the hash would end the command before it waits.
+    std::thread::sleep(2 * SUSPENSION_DURATION);
+    run_qpost(root, LOCK_COMMAND);
+    assert_exit(&mut backup, "S647: the command exits");
+}
+
+/// Returns whether the writable memory of `process` has `secret`, or `None` if the test lacks the privilege to read it.
+fn search_memory(process: &KillOnDrop, secret: &[u8]) -> Option<bool> {
+    let memory = File::open(format!("/proc/{}/mem", process.0.id())).ok()?;
+    let mappings = fs::read_to_string(format!("/proc/{}/maps", process.0.id())).ok()?;
+    Some(mappings.lines().filter(|line| line.contains(" rw-p ")).any(|line| {
+        let mut addresses = line.split([' ', '-']).map_while(|text| u64::from_str_radix(text, 16).ok());
+        let (start, end) = addresses.next().zip(addresses.next()).expect("a mapping starts with its range");
+        let mut bytes = vec![0; (end - start) as usize];
+        memory.read_exact_at(&mut bytes, start).is_ok() && bytes.windows(secret.len()).any(|window| window == secret)
+    }))
+}
+
+/// Only root can read that memory, so the test checks nothing for another user.
+#[test]
+fn open_prompt_has_no_copy_of_the_seed_after_a_lock() {
+    let directory = copy_stored_directories("0.2.0");
+    let root = directory.path();
+    let environment = qpost_daemon::open_environment(&root.join("client")).unwrap();
+    let identity = Identity::unlock(&environment, || Passphrase::new(PASSPHRASE)).unwrap();
+    run_successfully(Command::new("mkfifo").arg(root.join("prompt")));
+    let mut command = create_unlocked_command(root, "client passphrase --dir client");
+    let change = KillOnDrop(command.env("QPOST_NEW_PASSPHRASE_FILE", "prompt").spawn().unwrap());
+    let _prompt = File::options().write(true).open(root.join("prompt")).unwrap();
+    let has_seed = || search_memory(&change, identity.seed.0.expose_bytes());
+    assert_ne!(has_seed(), Some(false));
+    run_qpost(root, LOCK_COMMAND);
+    assert_ne!(has_seed(), Some(true), "S554");
 }
