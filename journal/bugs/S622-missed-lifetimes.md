@@ -9,7 +9,6 @@
 | S624 | A text that was released after an unfetched change stayed at its writer only. | The writer used the time of writing, and the recipient that of the release. | Both use the header's. |
 | L625 | A member that was removed while the owner turned the lifetime off kept the old one, and its later texts were erased everywhere. | A snapshot could only shorten a lifetime, and nobody resends a group's notice. | A member adopts any later setting of a snapshot. |
 | S628 | A group's text that was shown while its timer waited for unread cells got one that never started. | The fix of L623 deferred the timer past the showing. | The text is listed with its probable lifetime, its showing is recorded, and the timer starts once it is decided. A running timer that is shortened restarts. |
-| S629 | A restored owner lost the group's lifetime, while the members kept it. | Only its own expired snapshots had the setting. | If a member's text has a shorter one from before the restore, it sets that lifetime again. A first fix adopted the member's stated time too, and a reviewing model saw that this could reach earlier texts. |
 
 The first fix of [L542](L542-backdated-lifetime.md) let every offline change start in its client's next round, so the text of S622 would have
 stayed everywhere. A setter now confirms the time of its change once it is online, in a spare bit of the version.
@@ -17,4 +16,4 @@ stayed everywhere. A setter now confirms the time of its change once it is onlin
 **Tests.** `store::tests::missed_settings`.
 
 **Cost.** A group's owner can give any text since its previous change a timer, by stating an early time. A text that was shown before its client knew the
-setting starts its timer at its next showing. A deviating member can once shorten the lifetime of later texts, if a restored owner has set none since the restore. The owner sees that change. A snapshot can extend a lifetime before its notice is shown.
+setting starts its timer at its next showing.

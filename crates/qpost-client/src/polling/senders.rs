@@ -88,7 +88,9 @@ impl Backlog {
         let mut totals = self.cells.sum_by_owner(counts.clone());
         let finished_counts = self.cells.count_finished_cells(round);
         for (&owner, &announced_count) in &self.senders.file_cell_counts {
-            let file_count = announced_count.min(MAX_FILE_CELLS + finished_counts.get(&Some(owner)).unwrap_or(&0));
+            // The captions of further files can be among the unread cells.
+            let unread_count = if announced_count > 0 { MAX_FILE_CELLS } else { 0 };
+            let file_count = unread_count + announced_count.min(*finished_counts.get(&Some(owner)).unwrap_or(&0));
             totals.entry(Some(owner)).and_modify(|total| *total = total.saturating_sub(file_count));
         }
         let mut group_counts = Vec::from_iter(totals.values().copied().filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));

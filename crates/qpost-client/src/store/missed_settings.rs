@@ -11,7 +11,6 @@ use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::BootTime;
 
-use super::restores::RESTORE;
 use super::timeline::MessageReference;
 use super::timer_clock::MIN_ERROR_MILLIS;
 use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction};
@@ -67,14 +66,6 @@ impl<Raw: Readable> Records<Raw> {
     pub(super) fn has_unshown_pending_timer(&self, index: u64) -> Result<bool> {
         Ok(self.find_pending_setting(MessageReference::Inbox(index))?.is_some()
             && self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))?.is_none())
-    }
-
-    /// Returns whether this client is restored, and `setting` is from before the restore.
-    pub(super) fn can_have_lost_setting(&self, setting: TimerSetting) -> Result<bool> {
-        let Some(restore) = self.get(RESTORE, SINGLE_KEY)? else { return Ok(false) };
-        let round_end = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(restore.sending_round);
-        let end_millis = round_end.map_or(self.unix_millis, |(times, round)| times.get_start_millis(round + 1));
-        Ok(setting.get_stated_millis() <= end_millis)
     }
 
     /// Applies [`RoundTimes::bound_written_time`], if the message has left.

@@ -28,7 +28,7 @@ pub(super) struct Restore {
     /// The first round with a reading of a mailbox.
     reading_round: Option<Round>,
     /// The first round in which the client could send mail. Its clock showed the servers' round, and no other copy ran.
-    pub sending_round: Option<Round>,
+    sending_round: Option<Round>,
     /// The time at which it was detected as a plain copy, until the timeout of the backup secret.
     copy_unix_millis: Option<u64>,
 }

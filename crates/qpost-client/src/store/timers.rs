@@ -259,7 +259,7 @@ impl Transaction<'_> {
     }
 
     /// Gives the new message of `writer` at `position` its timer, and adopts the setting that it carries if that is later. In a
-    /// group, only the owner's setting is adopted, or by a restored owner a shorter one from before its restore. A received message has a `first_round`.
+    /// group, only the owner's setting is adopted. A received message has a `first_round`.
     pub(super) fn record_timer(
         &mut self,
         (peer, writer): (ClientId, ClientId),
@@ -280,12 +280,6 @@ impl Transaction<'_> {
         if is_adopted {
             self.record_setting(peer, carried_setting)?;
             first_round.map_or(Ok(()), |round| self.record_setting_round(peer, carried_setting, round))?;
-        } else if carried_setting.shortens_lifetime(old_setting)
-            && self.get_group(peer)?.owner == Some(self.mailbox_ids[0])
-            && self.can_have_lost_setting(carried_setting)?
-        {
-            // The member chooses the time that it states, so only a new change spares the earlier texts.
-            self.change_timer_setting(peer, carried_setting.lifetime_seconds)?;
         }
         let new_setting = self.get_timer_setting(peer)?;
         let is_recovered =

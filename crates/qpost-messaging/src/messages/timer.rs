@@ -79,7 +79,7 @@ impl TimerSetting {
     }
 
     /// Returns the end of the second in which it was set, by the clock of its setter.
-    pub fn get_stated_millis(self) -> u64 {
+    fn get_stated_millis(self) -> u64 {
         self.version.saturating_add(1).saturating_mul(1000)
     }
 
@@ -98,8 +98,7 @@ pub struct RoundTimes {
 }
 
 impl RoundTimes {
-    /// Returns the Unix time at which `round` starts.
-    pub fn get_start_millis(self, round: Round) -> u64 {
+    fn get_start_millis(self, round: Round) -> u64 {
         self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis))
     }
 

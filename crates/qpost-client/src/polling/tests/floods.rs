@@ -219,7 +219,9 @@ fn sender_of_twenty_photos_is_no_flooder() {
 
 #[test]
 fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion() {
-    for (cell_count, file_count, expected) in [(25, 24, false), (147, 146, false), (25, 0, true), (400, 399, true)] {
+    for (cell_count, file_count, expected) in
+        [(25, 24, false), (147, 146, false), (25, 0, true), (58, 29, false), (400, 399, true)]
+    {
         let (mut model, mut is_named) = (return_after_flood(cell_count, &[], cell_count, 10), false);
         for round_count in 0..10 {
             model.run_round(0);

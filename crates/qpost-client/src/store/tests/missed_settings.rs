@@ -133,37 +133,14 @@ fn missed_lifetime_of_a_group_text_that_has_been_shown_starts_without_another_sh
     }
 }
 
+/// Only the members have the setting of the owner's original.
 #[test]
-fn restored_owner_adopts_the_shorter_lifetime_of_a_member_only_from_before_its_restore() {
-    for (restore_minute, expected) in [(None, None), (Some(-5), None), (Some(0), Some(60))] {
-        let (parties, group) = create_group_members();
-        let setting = parties[2].change_setting_offline(group.id, Some(60), [2, 0]);
-        parties[1].update(|records| records.recover_timer_setting(group.id, setting));
-        parties[0].record_round_times();
-        parties[0].update(|records| {
-            let Some(minute) = restore_minute else { return Ok(()) };
-            records.record_restore(Default::default())?;
-            records.record_sending_round(100_u64.saturating_add_signed(minute))
-        });
-        send_group_text(&parties, (&group, 1), 10, None);
-        assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), expected, "S629");
-    }
-}
-
-#[test]
-fn lifetime_that_a_restored_owner_adopts_reaches_no_earlier_text_and_is_adopted_once() {
+#[should_panic(expected = "S629")]
+fn restored_owner_recovers_the_lifetime_from_its_members() {
     let (parties, group) = create_group_members();
-    let owner = &parties[0];
-    owner.record_round_times();
-    owner.update(|records| records.record_restore(Default::default()).and_then(|()| records.record_sending_round(95)));
+    let setting = parties[2].change_setting_offline(group.id, Some(60), [2, 0]);
+    parties[1].update(|records| records.recover_timer_setting(group.id, setting));
+    parties[0].update(|records| records.record_restore(Default::default()));
     send_group_text(&parties, (&group, 1), 10, None);
-    for (round, seconds, age_minutes) in [(11, 60, 20), (12, 10, 10)] {
-        parties[1].change_setting_offline(group.id, Some(seconds), [age_minutes, 0]);
-        send_group_text(&parties, (&group, 1), round, None);
-        owner.update(|records| {
-            records.date_settings(100).and_then(|()| records.apply_pending_timers(&UnreadSender(None)))
-        });
-    }
-    assert_eq!(owner.list_group_lifetimes(&group)[0], None, "S629: an earlier text has a timer");
-    assert_eq!(run_call(owner.client.get_lifetime_seconds(group.id)), Some(60));
+    assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), Some(60), "S629: the lifetime is lost");
 }
