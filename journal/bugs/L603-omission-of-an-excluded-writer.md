@@ -8,5 +8,6 @@
 then causes no second notice.
 
 **Tests.** `newcomer_is_told_of_the_text_of_a_writer_that_never_learns_of_the_addition` runs whole clients. The directed test fails without `ForwardOmission`.
+The finder's script treated a notice before the removal as a failed set-up. Its successor omits that condition, passes, and still fails on release 0.4.0.
 
 **Cost.** One snapshot for each newcomer and omitted text. An owner that closes the group before it has read the text reports nothing.
