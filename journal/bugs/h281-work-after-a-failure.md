@@ -71,7 +71,9 @@ their links. Rows at the shuffle's priority, or one byte for three, read after 4
 With 10 servers, 24 mailboxes and two fifths of the needed rate, 4 of 15 rounds had an answered fetch without the first two fixes, 10 with the first, and 14 or 15 with both. The test is
 `polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`. **Cost.** A server that declares too little needs a few seconds to reach its rate.
 
-A reviewing model found that one slow gateway could hold back all later replies. A server therefore waits only while its link is busy. That has no test of its own.
+A reviewing model found that one slow gateway could hold back all later replies. A server therefore waits only while its link is busy. That has no test of its own. Another model
+found by reading that a full link below a quarter of its declared rate then counts as idle, and queues all replies as before. That remains, without a test. The wait should end early
+only if another gateway of the burst has an empty queue.
 
 ## H310 and H225
 
