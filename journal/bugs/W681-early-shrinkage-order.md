@@ -12,3 +12,6 @@ keep the stall from ending, since the others may hold the mailboxes. A further o
 **Test.** `order_for_the_threshold_removes_the_members_that_have_missed_one_commit` shows both rules.
 
 **Cost.** A server that was only late for that commit must join again, which it does by itself.
+
+**What remains.** A model showed on processes that an order which ends a stall keeps the members that have missed fewer than 5 commits, so two further losses needed a restart.
+`order_that_ends_a_stall_removes_all_absent_members` is expected to fail. Removing them during a stall too passed that script, but failed an existing test that expects them to stay.

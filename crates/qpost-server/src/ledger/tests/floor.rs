@@ -261,3 +261,15 @@ fn any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_
     let running = create_set(0..17).difference(&create_set(4..9));
     assert!(state.has_ledger_quorum(&running), "H231: 12 of 17 servers cannot decide a block");
 }
+
+#[test]
+#[should_panic(expected = "W681")]
+fn order_that_ends_a_stall_removes_all_absent_members() {
+    let mut state = create_minute_state(18);
+    state.threshold = 4;
+    state.run_rounds(2, &create_set(0..18));
+    state.run_rounds(1, &create_set(0..15));
+    state.run_probe(0..13);
+    state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(2))))).unwrap();
+    assert_eq!(state.members.len(), 13, "W681: absent servers remain members");
+}
