@@ -59,6 +59,15 @@ A model settled these.
 | On a full disk, a follower skipped a hidden message. | Already fixed (`follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded`). |
 | `forget-backups` after the store's removal tells no contact. | Real, and [documented](../docs/device.md#what-a-backup-can-read). The client no longer knows its contacts. |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
+- **Found by the tests of the later fixes**
+  - With 10 servers and a capacity of 2,688, a client reported incomplete rounds, and an online member of a group of 8 writers lacked 2 of 14 texts and got a notice of loss (one run on 3 cores, without a control).
+  - After an upgrade from 0.3.0, about 630 waiting cells of a blocked flooder delayed other mail by about 100 rounds (one run).
+  - A saved group text that is deleted and stranded is said to arrive, but is reported missing, and then follows its successor (two runs).
+  - `send --file` without a caption removes the further recipients of a draft without a text (one run).
+  - An owner that is restored from 0.4.0 tells no member that was added after its backup of its removal.
+  - Two forward steps of a clock prolong the timers that started between them.
+  - After a complete wipe of a suspended or renamed client, the daemon said that the keys are not erased (one run).
+  - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
 
 ## Settled leads on restarts
 

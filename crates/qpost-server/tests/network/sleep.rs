@@ -137,7 +137,7 @@ fn texts_that_a_late_change_of_turn_strands_are_read_within_six_rounds() {
 }
 
 /// Strands a saved text of client 0 by stopping servers 3 to 5. Returns as soon as the client queues it again.
-fn strand_text_until_resend() -> Cluster {
+fn strand_text_until_resend(restarts_client: bool) -> Cluster {
     let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
     change_turn(&mut cluster, 0..0, 0..3);
     cluster.run_rounds(6);
@@ -145,6 +145,11 @@ fn strand_text_until_resend() -> Cluster {
     cluster.wait_until_saved(1);
     cluster.crash_servers(3..6);
     (0..3).for_each(|server| cluster.restart_server(server));
+    if restarts_client {
+        cluster.stop_client(0);
+        cluster.run_rounds(4);
+        cluster.start_client(0);
+    }
     let log = cluster.clients[0].1.clone();
     cluster.simulation.run_until(RESUMPTION_ROUNDS * ROUND, || log.lock().resend_count > 0).unwrap();
     cluster
@@ -152,7 +157,7 @@ fn strand_text_until_resend() -> Cluster {
 
 #[test]
 fn stranded_text_arrives_without_its_sender_once_the_key_holders_return() {
-    let mut cluster = strand_text_until_resend();
+    let mut cluster = strand_text_until_resend(false);
     cluster.stop_client(0);
     cluster.run_rounds(8);
     assert!(cluster.clients[1].1.lock().read_texts.is_empty(), "the resend has left the client");
@@ -160,13 +165,23 @@ fn stranded_text_arrives_without_its_sender_once_the_key_holders_return() {
     cluster.assert_all_read(10);
 }
 
-#[test]
-fn stranded_text_keeps_the_state_saved() {
-    let mut cluster = strand_text_until_resend();
+fn assert_stranded_text_is_saved(restarts_client: bool) {
+    let mut cluster = strand_text_until_resend(restarts_client);
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
     let list_outbox = |_| async move { client.list_outbox().await };
     let outbox = cluster.simulation.run_task(host, ROUND, list_outbox).unwrap().unwrap();
     assert_eq!(outbox[0].state, MessageState::Saved, "W442: a saved text has gone back to an earlier state");
+}
+
+#[test]
+fn stranded_text_keeps_the_state_saved() {
+    assert_stranded_text_is_saved(false);
+}
+
+#[test]
+#[should_panic(expected = "W442")]
+fn stranded_text_keeps_the_state_saved_across_a_restart_of_its_client() {
+    assert_stranded_text_is_saved(true);
 }
 
 struct RowSuppressor;
