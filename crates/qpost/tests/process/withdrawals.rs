@@ -92,3 +92,22 @@ fn deletion_of_a_text_that_the_restored_key_decrypts_says_how_to_erase_that() {
     run_qpost(root, "delete --dir restored --backup-key");
     assert_eq!(query_json(root, "client status --dir restored")["backups"]["has_restored_secret"], false);
 }
+
+#[test]
+fn waiting_listing_neither_prints_nor_counts_a_text_that_was_deleted_meanwhile() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let root = directory.0.path();
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    let send_text =
+        |text: &str| run_qpost(root, &format!("send {SENDER} client1 {text} --wait delivered --timeout 60"));
+    send_text("deleted");
+    run_qpost(root, &format!("inbox {RECIPIENT} --wait-count 1 --timeout 60"));
+    let inbox = std::thread::scope(|scope| {
+        let listing = scope.spawn(|| query_json(root, &format!("inbox {RECIPIENT} --wait-count 3 --timeout 120")));
+        send_text("first");
+        run_qpost(root, &format!("delete {RECIPIENT} --received 0"));
+        ["second", "third"].into_iter().for_each(|text| _ = send_text(text));
+        listing.join().unwrap()
+    });
+    assert_eq!(list_strings(&inbox, "text"), ["first", "second", "third"], "W793");
+}

@@ -10,8 +10,8 @@ use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use qpost_client::{
-    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageReference, MessageTimer,
-    SearchQuery, SearchResult, ShownMessages, Trust, is_group_id,
+    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageTimer, SearchQuery,
+    SearchResult, ShownMessages, Trust, is_group_id,
 };
 use qpost_daemon::LocalClient;
 use serde::Serialize;
@@ -149,23 +149,20 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
     if args.follow {
         return follow_inbox(&client, &senders, filter, &args);
     }
-    let (expected_count, mut entries) = (args.wait_count.unwrap_or(0), Vec::new());
+    let (expected_count, mut count, mut entries) = (args.wait_count.unwrap_or(0), 0, Vec::new());
     wait_until(&client, args.timeout, || {
-        entries.extend(read_inbox(&client, &senders, &mut filter)?);
-        let count = entries.len();
+        if count < expected_count {
+            count += read_inbox(&client, &senders, &mut filter)?.len();
+        }
+        // Counted messages can have been erased, hidden or marked as read since, so the output is one new listing.
+        if count >= expected_count {
+            filter.start_index = 0;
+            entries = read_inbox(&client, &senders, &mut filter)?;
+            count = entries.len();
+        }
         Ok((count < expected_count).then(|| format!("the inbox has {count} of {expected_count} messages")))
     })?;
-    if args.mark_read {
-        // Another program can have marked some as read during the wait.
-        entries = read_inbox(&client, &senders, &mut InboxFilter { start_index: 0, ..filter })?;
-    }
     entries.drain(..entries.len().saturating_sub(args.limit.unwrap_or(usize::MAX)));
-    // A file can have progressed during the wait.
-    for file in entries.iter_mut().filter_map(|entry| entry.message.file.as_mut()).filter(|file| !file.is_complete) {
-        if let Ok(status) = client.get_file_status(MessageReference::Inbox(file.id)) {
-            *file = status;
-        }
-    }
     if args.json { print_json(&entries) } else { print_messages(&entries, args.show_index) }?;
     record_shown_entries(&client, &entries, args.mark_read)
 }
