@@ -10,8 +10,8 @@ hidden a steady flood of texts, which has only 64 recent cells. The rule for 20 
 each few polls. A first fix allowed only the 146 cells of one file, and another model had six photos named. A third had two photos named,
 whose second caption was unread behind the first file. One announced file therefore gives the whole allowance for unread cells.
 
-**Tests.** `sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion`, `sender_of_six_photos_is_no_flooder`,
-`sender_of_twenty_photos_is_no_flooder`.
+**Tests.** `sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence`, `sender_of_six_photos_is_no_flooder`,
+`sender_of_twenty_photos_is_no_flooder`. [W791](W791-file-hides-a-flood.md) later replaced the captions by a count of the chunks.
 
 **Cost.** After an absence, a flooder with fewer than 312 cells is named only once 12 are finished or have not decrypted. That took 2 more rounds for 280 invalid cells.
 A flooder with a file among its conversation's last 40 messages is not named below 312 unread cells.

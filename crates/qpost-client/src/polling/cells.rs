@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::matching::match_cells;
 
 /// The rounds for which a finished cell counts toward its sender's class.
-const RECENT_ROUNDS: u64 = 64;
+pub const RECENT_ROUNDS: u64 = 64;
 /// The failures after which a cell of a small backlog still precedes the later cells of its column.
 const IMMEDIATE_RETRIES: u32 = 2;
 /// The failures up to which an altered cell precedes its own sender's later cells, which cannot be shown before it.

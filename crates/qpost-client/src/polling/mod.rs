@@ -25,7 +25,7 @@ mod v1;
 mod v2;
 
 pub use backlog::{Backlog, Extent};
-pub use cells::CellKey;
+pub use cells::{CellKey, RECENT_ROUNDS};
 pub use choice::Poll;
 pub use gap::{PolledPage, locate_cell};
 pub use group_choice::GroupPageChoice;

@@ -14,9 +14,8 @@ use crate::error::Result;
 const MIN_FLOOD_CELLS: u32 = 20;
 /// The most unread cells of one client that count as those of files. It sends no further chunk without a receipt.
 const MAX_FILE_CELLS: u32 = MAX_UNCONFIRMED_CHUNKS as u32;
-/// The finished cells of a client after which the caption of its file has probably been read. As many invalid ones show that it
-/// sends no file.
-const MIN_FINISHED_CELLS: u32 = 12;
+/// The invalid cells of a client that show that it sends no file.
+const MIN_INVALID_CELLS: u32 = 12;
 /// The mailboxes whose clients one fetch looks up. Each lookup verifies signatures.
 const MAX_OWNER_LOOKUPS: usize = 256;
 /// If at least [`MIN_GROUP_SIZE`] clients reach this count, it suffices for those with half of their median.
@@ -30,7 +29,7 @@ pub(super) struct SenderRecords {
     flood_counts: BTreeMap<ClientId, u32>,
     /// The highest row that has expired with a cell of each, and the fewest of its cells that have.
     expiries: BTreeMap<ClientId, (u64, u64)>,
-    /// By client with many recent cells, the most cells of files that its latest captions have announced. It outlasts their deletion.
+    /// By client with many recent cells, the finished ones that belonged to files.
     #[serde(skip)]
     file_cell_counts: BTreeMap<ClientId, u32>,
 }
@@ -58,7 +57,7 @@ impl Backlog {
         self.cells.blocked_senders.contains(sender)
     }
 
-    /// Records the client of each mailbox with recent cells in `round`, and the chunks of the latest files of those with many.
+    /// Records the client of each mailbox with recent cells in `round`, and the recent cells of files of those with many.
     pub fn update_senders(
         &mut self,
         round: Round,
@@ -72,11 +71,10 @@ impl Backlog {
             owners.extend(find_owner(mailbox)?.map(|owner| (mailbox, owner)));
         }
         let (totals, file_counts) = (self.cells.sum_by_owner(counts), &mut self.senders.file_cell_counts);
-        file_counts.retain(|&owner, _| totals.contains_key(&Some(owner)));
+        file_counts.clear();
         for owner in self.cells.count_finished_cells(round).into_keys() {
             if let Some(id) = owner.filter(|_| totals.get(&owner) >= Some(&MIN_GROUP_FLOOD_CELLS)) {
-                let file_count = file_counts.entry(id).or_default();
-                *file_count = count_file_cells(id)?.max(*file_count);
+                file_counts.insert(id, count_file_cells(id)?);
             }
         }
         Ok(())
@@ -85,25 +83,33 @@ impl Backlog {
     /// Determines the mailboxes that flood in `round`.
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
-        let mut totals = self.cells.sum_by_owner(counts.clone());
-        let finished_counts = self.cells.count_finished_cells(round);
-        for (&owner, &announced_count) in &self.senders.file_cell_counts {
-            // The captions of further files can be among the unread cells.
-            let unread_count = if announced_count > 0 { MAX_FILE_CELLS } else { 0 };
-            let file_count = unread_count + announced_count.min(*finished_counts.get(&Some(owner)).unwrap_or(&0));
-            totals.entry(Some(owner)).and_modify(|total| *total = total.saturating_sub(file_count));
-        }
-        let mut group_counts = Vec::from_iter(totals.values().copied().filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));
-        group_counts.sort_unstable();
-        let invalid_counts = self.cells.count_invalid_cells();
-        let get_min_count = |owner| match group_counts.len() {
-            size @ MIN_GROUP_SIZE.. => (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS),
-            _ if finished_counts.get(&owner).max(invalid_counts.get(&owner)) >= Some(&MIN_FINISHED_CELLS) => {
-                MIN_FLOOD_CELLS
-            }
-            _ => MIN_FLOOD_CELLS + MAX_FILE_CELLS,
+        let totals = self.cells.sum_by_owner(counts.clone());
+        let (finished_counts, invalid_counts) =
+            (self.cells.count_finished_cells(round), self.cells.count_invalid_cells());
+        let get_count = |counts: &BTreeMap<_, u32>, owner| counts.get(&owner).copied().unwrap_or(0);
+        let get_file_count =
+            |owner: Option<_>| *owner.and_then(|id| self.senders.file_cell_counts.get(&id)).unwrap_or(&0);
+        // It presumes that unread cells belong to files.
+        let count_other_cells = |owner, total: u32| {
+            let finished_count = get_count(&finished_counts, owner);
+            finished_count.saturating_sub(get_file_count(owner)) + total.saturating_sub(finished_count + MAX_FILE_CELLS)
         };
-        let is_flooder = |owner| totals[&owner] >= get_min_count(owner);
+        // A group of similar flooders gets that presumption only after a chunk, since each has few polls.
+        let count_group_cells =
+            |owner, total| if get_file_count(owner) > 0 { count_other_cells(owner, total) } else { total };
+        let group_counts = totals.iter().map(|(&owner, &total)| count_group_cells(owner, total));
+        let mut group_counts = Vec::from_iter(group_counts.filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));
+        group_counts.sort_unstable();
+        let is_flooder = |owner| match (group_counts.len(), totals[&owner]) {
+            (size @ MIN_GROUP_SIZE.., total) => {
+                count_group_cells(owner, total)
+                    >= (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS)
+            }
+            (_, total) if get_count(&invalid_counts, owner) >= MIN_INVALID_CELLS => {
+                count_group_cells(owner, total) >= MIN_FLOOD_CELLS
+            }
+            (_, total) => count_other_cells(owner, total) >= MIN_FLOOD_CELLS,
+        };
         let counts = counts.into_iter().filter(|&(sender, _)| is_flooder(self.cells.get_owner(sender)));
         self.senders.flood_counts = counts.filter_map(|(sender, count)| Some((sender?, count))).collect();
     }

@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use qpost_field::Elements;
-use qpost_protocol::ClientId;
+use qpost_protocol::{ClientId, Round};
 
 use super::{BACKLOG, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
-use crate::polling::Backlog;
+use crate::polling::{Backlog, RECENT_ROUNDS};
 
 /// By mailbox. Without a record, [`BACKLOG`] has the sums, as after a migration.
 const MAILBOX_SUMS: Table<Elements> = Table::with_version(161, 1);
 
-/// The latest messages of a conversation whose files may still be arriving.
-const RECENT_MESSAGE_COUNT: usize = 40;
+/// By the round of a recent fetch and by peer: that peer, and its cells that belonged to files.
+const FILE_CELL_COUNTS: Table<(ClientId, u32)> = Table::with_version(251, 1);
 
 /// The records of [`MAILBOX_SUMS`] that are known to be stored. It must be dropped after a failed transaction.
 pub type StoredSums = BTreeMap<ClientId, Elements>;
@@ -28,17 +28,23 @@ impl<Raw: Readable> Records<Raw> {
         Ok(backlog)
     }
 
-    /// Returns the chunks and captions of the files among the latest messages from `peer`.
-    pub fn count_file_cells(&self, peer: ClientId) -> Result<u32> {
-        let entries = self.list_last_entries(peer, 0..u64::MAX, RECENT_MESSAGE_COUNT)?;
-        let received = entries.into_iter().filter(|entry| entry.get_outbox_id().is_none());
-        received
-            .map(|entry| Ok(self.find_manifest(entry.reference)?.map_or(0, |file| u32::from(file.chunk_count) + 1)))
-            .sum()
+    /// Returns the cells of files that were fetched from `peer` shortly before `round`.
+    pub fn count_file_cells(&self, peer: ClientId, round: Round) -> Result<u32> {
+        let keys = (round.saturating_sub(RECENT_ROUNDS - 1), 0, 0)..=(round.saturating_add(RECENT_ROUNDS), 0, 0);
+        let counts = self.list_values(FILE_CELL_COUNTS, keys, usize::MAX)?.into_iter();
+        Ok(counts.filter(|&(sender, _)| sender == peer).map(|(_, count)| count).sum())
     }
 }
 
 impl Transaction<'_> {
+    /// Records that `cell_count` cells of files were fetched from `peer` in `round`.
+    pub(super) fn record_file_cells(&mut self, peer: ClientId, round: Round, cell_count: u32) -> Result<()> {
+        self.tables.remove_range(FILE_CELL_COUNTS, (0, 0, 0)..(round.saturating_sub(RECENT_ROUNDS), 0, 0))?;
+        let key = (round, peer.0.into(), 0);
+        let old_count = self.get(FILE_CELL_COUNTS, key)?.map_or(0, |(_, count)| count);
+        self.insert(FILE_CELL_COUNTS, key, &(peer, old_count + cell_count))
+    }
+
     /// Stores `backlog`, except the sums that `stored_sums` has. It leaves `backlog` unchanged.
     pub fn store_backlog(&mut self, backlog: &mut Backlog, stored_sums: &mut StoredSums) -> Result<()> {
         for (mailbox, sums) in backlog.iter_sums_mut() {

@@ -131,8 +131,8 @@ impl Transaction<'_> {
             Ok(Cancellation { outbox_ids: vec![id], may_arrive: held.may_arrive, is_caption_saved: false })
         } else if self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent()) {
             self.detach_messages(peer, |other_id| other_id == id)?;
-            // Another copy of this client may have sent all of a held file.
-            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true, is_caption_saved: held.is_none() })
+            let is_caption_saved = self.is_file_stoppable(&peer.conversation.files, id)?;
+            Ok(Cancellation { outbox_ids: vec![id], may_arrive: true, is_caption_saved })
         } else {
             peer.conversation.outgoing.handle_cancellation(id, includes_successors)
         };

@@ -46,18 +46,22 @@ impl Transaction<'_> {
             let is_caption_saved = self.find_file_states(id)?.is_some_and(|states| !states.caption.is_unsent());
             // Another copy of this client may have sent all of it.
             let is_file_held = self.find_held_message(to_id, id)?.is_some_and(|held| held.transfer.is_some());
+            let file_outcome = match self.is_file_stoppable(&self.get_peer(to_id)?.conversation.files, id)? {
+                true => DeletionOutcome::FileStopped,
+                false => DeletionOutcome::MayArrive,
+            };
             // This is the outcome unless the client still sends the message.
             let outcome = match state {
                 MessageState::Expired => DeletionOutcome::FileStopped,
                 _ if !state.is_unsent() => DeletionOutcome::Sent,
                 _ if is_file_held => DeletionOutcome::MayArrive,
-                _ if is_caption_saved => DeletionOutcome::FileStopped,
+                _ if is_caption_saved => file_outcome,
                 _ if progress.is_some_and(|message| message.may_arrive) => DeletionOutcome::MayArrive,
                 _ if self.get(ORIGINAL_IDS, (id, 0, 0))?.is_some() => DeletionOutcome::MayArrive,
                 _ => DeletionOutcome::Cancelled,
             };
-            let file_id = self.find_file_id(id)?;
-            messages.push((MessageOutcome { id, to, to_id, state, outcome, is_erased: true }, file_id, is_file_held));
+            let file = self.find_file_id(id)?.map(|file_id| (file_id, file_outcome));
+            messages.push((MessageOutcome { id, to, to_id, state, outcome, is_erased: true }, file, is_file_held));
         }
         let count_messages =
             |records: &Self| records.get_single(COUNTERS).map(|counters| counters.inbox_count + counters.outbox_count);
@@ -66,7 +70,7 @@ impl Transaction<'_> {
         let message_count = old_count - count_messages(self)?;
         let new_messages = self.list_peer_progress(&peers)?.into_iter();
         let remaining_ids = BTreeSet::from_iter(new_messages.map(|(peer, message)| (peer, message.id)));
-        for (message, file_id, is_file_held) in &mut messages {
+        for (message, file, is_file_held) in &mut messages {
             message.is_erased = self.get(OUTBOX, (message.id, 0, 0))?.is_none();
             if !message.state.is_unsent() || *is_file_held {
                 continue;
@@ -74,11 +78,11 @@ impl Transaction<'_> {
             // A floor cell replaces a deleted text to a group.
             let is_text_sent = (!message.is_erased || !crate::is_group_id(message.to_id))
                 && old_messages.get(&message.id).is_some_and(|old| remaining_ids.contains(&(message.to_id, old.id)));
-            let files =
-                file_id.map(|id| Ok::<_, crate::ClientError>((id, self.get_peer(message.to_id)?.conversation.files)));
-            message.outcome = match files.transpose()? {
-                Some((id, files)) if files.outgoing.has_file(id) => DeletionOutcome::Sent,
-                Some(_) if is_text_sent => DeletionOutcome::FileStopped,
+            message.outcome = match *file {
+                Some((id, _)) if self.get_peer(message.to_id)?.conversation.files.outgoing.has_file(id) => {
+                    DeletionOutcome::Sent
+                }
+                Some((_, file_outcome)) if is_text_sent => file_outcome,
                 None if is_text_sent => DeletionOutcome::Sent,
                 _ => message.outcome,
             };

@@ -109,6 +109,11 @@ impl<Raw: Readable> Records<Raw> {
         self.get(FILE_STATES, (outbox_id, 0, 0))
     }
 
+    /// Returns whether the recipient cannot complete the file of message `outbox_id` if `files` stops sending it.
+    pub(super) fn is_file_stoppable(&self, files: &Files, outbox_id: u64) -> Result<bool> {
+        Ok(self.find_file_id(outbox_id)?.is_some_and(|id| files.outgoing.has_unexposed_chunk(id)))
+    }
+
     pub fn find_file_status(&self, reference: MessageReference) -> Result<Option<FileStatus>> {
         let Some((address, manifest)) = self.find_file(reference)? else { return Ok(None) };
         let (entry, part_count) = (self.get(FILE_ENTRIES, address.get_key())?, manifest.chunk_count.into());
@@ -230,6 +235,9 @@ impl Transaction<'_> {
                 self.get(FILE_ENTRIES, FileAddress::from_incoming(sender, id).get_key())?.map(|entry| (id, entry)),
             );
         }
+        // The first chunk also stands for the caption, which can be shown much later than it was fetched.
+        let cell_count = payload.iter_chunk_indices().map(|index| 1 + u32::from(index == 0)).max();
+        cell_count.map_or(Ok(()), |count| self.record_file_cells(sender, arrival.round, count))?;
         if !peer.is_accepted() && payload.iter_file_ids().next().is_some() {
             let counts = self.list_values(UNACCEPTED_CHUNK_COUNTS, ALL_KEYS, usize::MAX)?;
             if counts.into_iter().sum::<usize>() >= MAX_UNACCEPTED_CHUNKS {

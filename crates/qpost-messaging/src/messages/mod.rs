@@ -103,6 +103,14 @@ impl ReceivedPayload {
         self.payload.file_items.iter().filter_map(FileItem::find_incoming_id)
     }
 
+    /// Iterates over the index of each chunk of a file.
+    pub fn iter_chunk_indices(&self) -> impl Iterator<Item = u8> {
+        self.payload.file_items.iter().filter_map(|item| match item {
+            FileItem::Chunk(chunk) => Some(chunk.index),
+            _ => None,
+        })
+    }
+
     /// Drops the chunks of files. The answer to their sender's next query reports them as missing.
     pub fn discard_file_chunks(&mut self) {
         self.payload.file_items.retain(|item| !matches!(item, FileItem::Chunk(_)));

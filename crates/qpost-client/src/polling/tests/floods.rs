@@ -218,18 +218,44 @@ fn sender_of_twenty_photos_is_no_flooder() {
 }
 
 #[test]
-fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence_or_a_deletion() {
+fn sender_is_a_flooder_only_beyond_the_cells_of_its_files_also_after_an_absence() {
     for (cell_count, file_count, expected) in
-        [(25, 24, false), (147, 146, false), (25, 0, true), (58, 29, false), (400, 399, true)]
+        [(25, 24, false), (147, 146, false), (25, 0, true), (58, 58, false), (400, 399, true)]
     {
         let (mut model, mut is_named) = (return_after_flood(cell_count, &[], cell_count, 10), false);
-        for round_count in 0..10 {
+        for _ in 0..10 {
             model.run_round(0);
-            let count_file_cells = |_| Ok(if round_count < 5 { file_count } else { 0 });
+            let count_file_cells = |_| Ok(file_count.min(cell_count as u32 - model.unread.len() as u32));
             model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), count_file_cells).unwrap();
             model.backlog.record_floods(model.inputs.round);
             is_named |= !model.backlog.list_flooders().is_empty();
         }
         assert_eq!(is_named, expected, "cell_count is {cell_count}, and file_count is {file_count}");
     }
+}
+
+#[test]
+fn steady_flood_of_texts_is_named_after_a_small_file() {
+    let mut model = return_after_flood(2, &[], 2, 10);
+    for _ in 0..30 {
+        model.deliver_cells(model.inputs.round, &[SENDER], true);
+        model.run_round(0);
+        model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(2)).unwrap();
+        model.backlog.record_floods(model.inputs.round);
+    }
+    assert_eq!(model.backlog.list_flooders().len(), 1, "W791");
+}
+
+/// The text has 17 cells, and the photo's 25 follow them.
+#[test]
+fn sender_of_a_long_text_and_a_photo_is_no_flooder() {
+    let mut model = return_after_flood(42, &[], 42, 10);
+    for _ in 0..60 {
+        model.run_round(0);
+        let file_count = 25u32.saturating_sub(model.unread.len() as u32);
+        model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(file_count)).unwrap();
+        model.backlog.record_floods(model.inputs.round);
+        assert!(model.backlog.list_flooders().is_empty(), "W792");
+    }
+    assert!(model.unread.is_empty());
 }

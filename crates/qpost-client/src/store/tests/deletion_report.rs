@@ -111,3 +111,26 @@ fn message_that_was_once_saved_can_be_cancelled_only_while_it_is_held() {
     run_call(alice.client.set_blocked(bob.contact.id, true));
     assert!(run_call(alice.client.cancel_message(message.id)));
 }
+
+#[test]
+fn file_is_reported_as_stopped_only_if_a_chunk_has_never_left() {
+    // The caption and the chunks take 13 cells.
+    for (last_round, is_deleted) in [(12, false), (12, true), (13, false), (13, true)] {
+        let (alice, bob) = create_answered_pair();
+        let id = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 42_500));
+        transfer_cells(&alice, &bob, 1..last_round);
+        bob.receive_cell(&alice, &alice.submit_cell(last_round, CellOutcome::Failed).unwrap(), None);
+        let is_stopped = if is_deleted {
+            let outcomes = list_outcomes(run_call(alice.client.delete_message(MessageReference::Outbox(id))));
+            assert!(matches!(outcomes[..], [(DeletionOutcome::FileStopped | DeletionOutcome::MayArrive, true)]));
+            outcomes[0].0 == DeletionOutcome::FileStopped
+        } else {
+            let cancellation = run_call(alice.client.cancel_messages(id, false));
+            assert!(cancellation.may_arrive);
+            cancellation.is_caption_saved
+        };
+        exchange_cells(&alice, &bob, 20..30);
+        assert_eq!(bob.get_last_file().is_complete, last_round == 13);
+        assert_eq!(is_stopped, last_round < 13, "W790");
+    }
+}

@@ -374,3 +374,16 @@ fn file_is_refused_if_its_caption_or_its_recipients_are_not_those_of_the_draft()
         assert_eq!(!matches!(result, Err(ClientError::DraftChanged)), is_queued, "S464");
     }
 }
+
+#[test]
+fn recent_cells_of_files_exclude_texts_and_outlast_a_deletion() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, "text");
+    transfer_cells(&alice, &bob, 1..2);
+    alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 42_500));
+    assert_eq!(transfer_cells(&alice, &bob, 2..20).len(), 13);
+    run_call(bob.client.delete_message(MessageReference::Inbox(bob.get_last_file().id)));
+    let count_cells = |peer, round| bob.update(|records| records.count_file_cells(peer, round));
+    assert_eq!([20, 76, 78].map(|round| count_cells(alice.contact.id, round)), [13, 2, 0]);
+    assert_eq!(count_cells(bob.contact.id, 20), 0);
+}

@@ -44,6 +44,16 @@ pub struct FileProgress {
     pub is_suspended: bool,
 }
 
+/// How much of a file may have left. Release 0.4.0 stored a boolean, which decodes as one of the first two.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Exposure {
+    None,
+    /// Every chunk may have left.
+    Complete,
+    /// A part of the caption or a chunk may have left, but the last chunk has not.
+    Partial,
+}
+
 /// The state of one file that is sent.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Transfer {
@@ -62,8 +72,7 @@ pub struct Transfer {
     captionless_count: u8,
     /// The session requests since it began to leave.
     request_count: u8,
-    /// Whether a part of the caption or a chunk may have left.
-    has_left: bool,
+    exposure: Exposure,
     was_saved: bool,
     reported_state: MessageState,
     /// The timeouts since the peer's latest answer.
@@ -74,6 +83,16 @@ impl Transfer {
     /// Returns the number of chunks that are saved.
     pub fn count_saved_chunks(&self) -> usize {
         self.chunks.iter().filter(|chunk| chunk.get_stage() >= Stage::Saved).count()
+    }
+
+    fn has_left(&self) -> bool {
+        self.exposure != Exposure::None
+    }
+
+    /// Records that a part has left. Chunks first leave in the order of their indices, so the last one completes the file.
+    fn record_exposure(&mut self, is_last_chunk: bool) {
+        let is_complete = is_last_chunk || self.exposure == Exposure::Complete;
+        self.exposure = if is_complete { Exposure::Complete } else { Exposure::Partial };
     }
 
     fn get_state(&self) -> MessageState {
@@ -131,7 +150,7 @@ impl OutgoingFiles {
             caption_receipt_round: None,
             captionless_count: 0,
             request_count: 0,
-            has_left: false,
+            exposure: Exposure::None,
             was_saved: false,
             reported_state: MessageState::Queued,
             timeout_count: 0,
@@ -142,6 +161,11 @@ impl OutgoingFiles {
     /// Returns whether the chunks of file `id` are still needed.
     pub fn has_file(&self, id: MessageId) -> bool {
         self.transfers.contains_key(&id)
+    }
+
+    /// Returns whether file `id` has a chunk that has never left, so that the peer cannot complete it without this client.
+    pub fn has_unexposed_chunk(&self, id: MessageId) -> bool {
+        self.transfers.get(&id).is_some_and(|transfer| transfer.exposure != Exposure::Complete)
     }
 
     /// Iterates over the files that the user has deleted.
@@ -156,7 +180,7 @@ impl OutgoingFiles {
 
     /// Returns the list of the files of which the peer can know. `held_ids` are the extracted ones that can still be resumed.
     pub fn list_transfers(&self, held_ids: &[MessageId]) -> TransferList {
-        let ids = self.transfers.iter().filter(|(_, transfer)| transfer.has_left).map(|(id, _)| id);
+        let ids = self.transfers.iter().filter(|(_, transfer)| transfer.has_left()).map(|(id, _)| id);
         TransferList::from_ids(BTreeSet::from_iter(ids.chain(held_ids).copied()).into_iter())
     }
 
@@ -222,7 +246,7 @@ impl OutgoingFiles {
 
     /// Records that a part of message `id` has left.
     pub(in crate::messages) fn handle_sent_part(&mut self, id: MessageId) {
-        self.transfers.entry(id).and_modify(|transfer| transfer.has_left = true);
+        self.transfers.entry(id).and_modify(|transfer| transfer.record_exposure(false));
     }
 
     /// Adds the queued aborts and queries to `list`, and then `chunk`, as far as they fit.
@@ -241,7 +265,8 @@ impl OutgoingFiles {
         let Some(chunk) = chunk.filter(|chunk| self.find_next_chunk() == Some((chunk.id, chunk.index))) else { return };
         let (id, index) = (chunk.id, usize::from(chunk.index));
         if let Some(transfer) = self.transfers.get_mut(&id).filter(|_| list.try_push_item(FileItem::Chunk(chunk))) {
-            (transfer.chunks[index], transfer.has_left) = (Transmission::Submitted(submission), true);
+            transfer.chunks[index] = Transmission::Submitted(submission);
+            transfer.record_exposure(index + 1 == transfer.chunks.len());
         }
     }
 
@@ -301,7 +326,7 @@ impl OutgoingFiles {
 
     /// Queues a query for each file that has begun to leave.
     pub fn queue_queries(&mut self) {
-        for transfer in self.transfers.values_mut().filter(|transfer| transfer.has_left) {
+        for transfer in self.transfers.values_mut().filter(|transfer| transfer.has_left()) {
             transfer.queue_query();
         }
     }
@@ -309,7 +334,7 @@ impl OutgoingFiles {
     /// Queues the aborts again, and asks which chunks the peer could not decrypt.
     pub(super) fn handle_session_request(&mut self) {
         self.aborts.values_mut().for_each(|abort| *abort = Transmission::Queued);
-        for transfer in self.transfers.values_mut().filter(|transfer| transfer.has_left) {
+        for transfer in self.transfers.values_mut().filter(|transfer| transfer.has_left()) {
             if transfer.request_count < MAX_REQUESTED_QUERIES {
                 transfer.request_count += 1;
                 transfer.queue_query();
@@ -349,7 +374,7 @@ impl OutgoingFiles {
 
     /// Stops sending file `id`, and tells the peer if it can know of the file.
     pub fn handle_cancellation(&mut self, id: MessageId) {
-        if self.transfers.remove(&id).is_some_and(|transfer| transfer.has_left) {
+        if self.transfers.remove(&id).is_some_and(|transfer| transfer.has_left()) {
             let delivered = self.aborts.iter().filter(|(_, abort)| abort.get_stage() == Stage::Delivered);
             let old_ids = Vec::from_iter(delivered.map(|(&id, _)| id).rev().skip(REPEATED_ABORT_COUNT));
             self.aborts.retain(|id, _| !old_ids.contains(id));
@@ -375,7 +400,7 @@ impl OutgoingFiles {
         // No outcome or rollback was recorded in the meantime. The report skips the chunks that the peer has.
         transfer.chunks.fill(Transmission::Queued);
         transfer.caption_receipt_round = transfer.caption_receipt_round.or(is_caption_confirmed.then_some(0));
-        transfer.has_left = true;
+        transfer.exposure = Exposure::Complete;
         transfer.queue_query();
         self.transfers.insert(id, transfer);
     }
@@ -388,7 +413,7 @@ impl OutgoingFiles {
     /// Records that this state is a copy, whose original may have sent or cancelled any of its files since.
     pub fn handle_restore(&mut self) {
         for transfer in self.transfers.values_mut() {
-            transfer.has_left = true;
+            transfer.exposure = Exposure::Complete;
             // An abort of the original has discarded the delivered chunks. The report skips those that the peer still has.
             if transfer.get_state().is_unsent() {
                 transfer.chunks.fill(Transmission::Queued);
