@@ -177,19 +177,19 @@ impl Client {
         self.filter_inbox(InboxFilter { start_index, ..InboxFilter::default() }).await
     }
 
-    /// Like [`Client::list_inbox`], for a follower, to which an unblocking must list the hidden messages.
-    async fn follow_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
+    /// Returns the messages of `filter` for a follower, to which an unblocking must list the hidden messages.
+    async fn follow_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
         let list_inbox = move |client: &Client| {
             let (messages, needs_record) = client.store.read(|records| {
-                let messages = records.list_inbox(start_index)?;
-                records.is_listing_recorded(start_index, &messages).map(|is_recorded| (messages, !is_recorded))
+                let messages = records.filter_inbox(&filter)?;
+                records.is_listing_recorded(&filter, &messages).map(|is_recorded| (messages, !is_recorded))
             })?;
             if !needs_record {
                 return Ok(messages);
             }
             // Reading must also work on a full or read-only disk.
-            let result = client.store.update(|records| records.record_inbox_listing(start_index));
-            result.or_else(|_| client.store.read(|records| records.list_inbox_without_record(start_index)))
+            let result = client.store.update(|records| records.record_inbox_listing(&filter));
+            result.or_else(|_| client.store.read(|records| records.list_inbox_without_record(&filter)))
         };
         self.run_blocking(list_inbox).await
     }
@@ -197,13 +197,8 @@ impl Client {
     /// Returns the messages of the inbox that `filter` selects, in reading order, except those of blocked contacts. They count
     /// as shown, which starts their timers.
     pub async fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
-        let InboxFilter { start_index, is_peek, .. } = filter;
-        let mut messages = match filter == (InboxFilter { start_index, is_peek, ..InboxFilter::default() }) {
-            true => self.follow_inbox(start_index).await?,
-            false => {
-                self.run_blocking(move |client| client.store.read(|records| records.filter_inbox(&filter))).await?
-            }
-        };
+        let is_peek = filter.is_peek;
+        let mut messages = self.follow_inbox(filter).await?;
         self.mark_inbox_authors(&mut messages).await?;
         let indices =
             Vec::from_iter(messages.iter().filter(|message| message.timer.is_some()).map(|message| message.index));

@@ -42,6 +42,13 @@ pub struct InboxFilter {
     pub is_peek: bool,
 }
 
+impl InboxFilter {
+    /// Returns whether it selects every message from `start_index` on.
+    pub(super) fn selects_all(&self) -> bool {
+        self.from.is_empty() && !self.is_unread && self.limit.is_none()
+    }
+}
+
 impl<Raw: Readable> Records<Raw> {
     /// Adds the fields of other tables to `record`.
     pub(super) fn load_inbox_message(&self, record: InboxRecord) -> Result<InboxMessage> {
@@ -68,6 +75,11 @@ impl<Raw: Readable> Records<Raw> {
         self.get_erasable(INBOX, (index, 0, 0))?.map(|record| self.load_inbox_message(record)).transpose()
     }
 
+    /// Returns whether a block hides `record`. A group's conversation keeps showing the texts that preceded the block.
+    pub(super) fn is_hidden(&self, record: &InboxRecord) -> Result<bool> {
+        Ok(self.get_peer_state(record.from_id)?.is_blocked && self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_none())
+    }
+
     /// Returns the messages that `filter` selects, except the direct ones of blocked contacts, in reading order.
     pub fn filter_inbox(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
         let erasables: Box<dyn Iterator<Item = Result<_>>> = if filter.is_unread {
@@ -84,10 +96,7 @@ impl<Raw: Readable> Records<Raw> {
                 break;
             }
             let record = self.decrypt_text(&erasable?)?;
-            // A group's conversation keeps showing the texts that preceded the block.
-            let is_hidden = self.get_peer_state(record.from_id)?.is_blocked
-                && self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_none();
-            if senders.matches_text(&record.from) && !is_hidden {
+            if senders.matches_text(&record.from) && !self.is_hidden(&record)? {
                 messages.push(self.load_inbox_message(record)?);
             }
         }
@@ -104,13 +113,11 @@ impl Transaction<'_> {
         self.mark_messages_read(messages.iter().map(|message| message.index).collect()).map(|()| messages)
     }
 
-    /// Marks the messages with `indices` as read, as far as they are the first unread ones of their conversations.
-    pub fn mark_messages_read(&mut self, mut indices: BTreeSet<u64>) -> Result<()> {
-        // A conversation is read up to one position, so a message of another sender in a group ends the marking.
+    /// Marks the messages with `indices` as read.
+    pub fn mark_messages_read(&mut self, indices: BTreeSet<u64>) -> Result<()> {
         for entries in self.list_unread_entries()?.chunk_by(|left, right| left.peer == right.peer) {
-            if let Some(last) = entries.iter().take_while(|entry| indices.remove(&entry.index)).last() {
-                self.mark_read(last.peer, last.position + 1)?;
-            }
+            let positions = entries.iter().filter(|entry| indices.contains(&entry.index)).map(|entry| entry.position);
+            self.mark_positions_read(entries[0].peer, &Vec::from_iter(positions))?;
         }
         Ok(())
     }

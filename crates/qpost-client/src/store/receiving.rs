@@ -17,13 +17,14 @@ use super::groups::INBOX_GROUPS;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{
-    ALL_KEYS, DEFERRED_CELLS, HISTORY, INBOX, InboxRecord, Key, Readable, Records, SINGLE_KEY, Table, Transaction,
+    ALL_KEYS, COUNTERS, DEFERRED_CELLS, HISTORY, INBOX, InboxRecord, Key, Readable, Records, SINGLE_KEY, Table,
+    Transaction,
 };
 use crate::error::Result;
 use crate::polling::Backlog;
 use crate::{Event, InboxFilter, InboxMessage};
 
-/// The inbox index after the highest that has been listed. The messages of release 0.2.0 count as listed.
+/// The inbox index before which a follower has passed every message. The messages of release 0.2.0 count as listed.
 const LISTED_END_INDEX: Table<u64> = Table::new(102);
 /// Present from a restore or the replacement of a store until the next message arrives. A follower can have any index of an
 /// earlier store, so the indices continue from the Unix time in milliseconds. Only a client that is online has corrected its clock.
@@ -45,21 +46,22 @@ impl DeferredCell {
 
 impl<Raw: Readable> Records<Raw> {
     /// Returns the messages from `start_index` on, except the direct ones of blocked contacts.
+    #[cfg(test)]
     pub fn list_inbox(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
         self.filter_inbox(&InboxFilter { start_index, ..InboxFilter::default() })
     }
 
-    /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list from `start_index`.
-    pub fn is_listing_recorded(&self, start_index: u64, messages: &[InboxMessage]) -> Result<bool> {
-        Ok(get_end_index(messages) <= self.get_listed_end_index()?
-            && self.find_passed_indices(start_index, messages)?.is_empty())
+    /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list of `filter`.
+    pub fn is_listing_recorded(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<bool> {
+        Ok(self.get_passed_end_index(filter, messages)? <= self.get_listed_end_index()?
+            && self.find_passed_indices(filter, messages)?.is_empty())
     }
 
-    /// Like [`Self::list_inbox`], but a follower's list ends before a hidden message that an unblocking would not list again.
-    pub fn list_inbox_without_record(&self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let mut messages = self.list_inbox(start_index)?;
+    /// Like [`Self::filter_inbox`], but a follower's list ends before a hidden message that an unblocking would not list again.
+    pub fn list_inbox_without_record(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
+        let mut messages = self.filter_inbox(filter)?;
         let end_index =
-            self.find_passed_indices(start_index, &messages)?.into_values().min().filter(|_| start_index > 0);
+            self.find_passed_indices(filter, &messages)?.into_values().min().filter(|_| filter.start_index > 0);
         messages.retain(|message| end_index.is_none_or(|end_index| message.index < end_index));
         Ok(messages)
     }
@@ -79,18 +81,28 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.get(LISTED_END_INDEX, SINGLE_KEY)?.unwrap_or(u64::MAX))
     }
 
-    /// Returns by peer the first index that `messages` omits, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
+    /// Returns the index before which the caller of `filter` has passed every message, once it has got `messages`.
+    fn get_passed_end_index(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<u64> {
+        let last = messages.last().filter(|_| filter.selects_all());
+        let end_index = last.map_or(filter.start_index, |message| message.index + 1);
+        Ok(end_index.min(self.get_single(COUNTERS)?.next_inbox_index))
+    }
+
+    /// Returns by peer the first hidden index that `messages` passes, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
     /// index 0 need not be a follower's, so it counts only for the messages that were never listed.
-    fn find_passed_indices(&self, start_index: u64, messages: &[InboxMessage]) -> Result<BTreeMap<ClientId, u64>> {
-        let mut next_index = if start_index == 0 { self.get_listed_end_index()? } else { start_index };
+    fn find_passed_indices(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<BTreeMap<ClientId, u64>> {
+        let mut next_index = match filter.start_index {
+            0 if filter.selects_all() => self.get_listed_end_index()?,
+            0 => return Ok(BTreeMap::new()),
+            start_index => start_index,
+        };
         let mut indices = BTreeMap::new();
         for &InboxMessage { index: listed_index, .. } in messages {
             if next_index < listed_index {
-                for InboxRecord { from_id, index, .. } in
-                    self.list_erasable(INBOX, (next_index, 0, 0)..=(listed_index - 1, 0, 0))?
-                {
-                    if self.get(FIRST_HIDDEN_INDICES, (from_id.0.into(), 0, 0))?.is_none_or(|first| index < first) {
-                        indices.entry(from_id).or_insert(index);
+                for record in self.list_erasable(INBOX, (next_index, 0, 0)..=(listed_index - 1, 0, 0))? {
+                    let first_index = self.get(FIRST_HIDDEN_INDICES, (record.from_id.0.into(), 0, 0))?;
+                    if self.is_hidden(&record)? && first_index.is_none_or(|first| record.index < first) {
+                        indices.entry(record.from_id).or_insert(record.index);
                     }
                 }
             }
@@ -100,19 +112,16 @@ impl<Raw: Readable> Records<Raw> {
     }
 }
 
-fn get_end_index(messages: &[InboxMessage]) -> u64 {
-    messages.last().map_or(0, |message| message.index + 1)
-}
-
 impl Transaction<'_> {
-    /// Like [`Self::list_inbox`], but records which hidden messages an unblocking must list again.
-    pub fn record_inbox_listing(&mut self, start_index: u64) -> Result<Vec<InboxMessage>> {
-        let messages = self.list_inbox(start_index)?;
-        for (peer, index) in self.find_passed_indices(start_index, &messages)? {
+    /// Like [`Self::filter_inbox`], but records which hidden messages an unblocking must list again.
+    pub fn record_inbox_listing(&mut self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
+        let messages = self.filter_inbox(filter)?;
+        for (peer, index) in self.find_passed_indices(filter, &messages)? {
             self.insert(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0), &index)?;
         }
-        if get_end_index(&messages) > self.get_listed_end_index()? {
-            self.insert(LISTED_END_INDEX, SINGLE_KEY, &get_end_index(&messages))?;
+        let end_index = self.get_passed_end_index(filter, &messages)?;
+        if end_index > self.get_listed_end_index()? {
+            self.insert(LISTED_END_INDEX, SINGLE_KEY, &end_index)?;
         }
         Ok(messages)
     }

@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 use super::groups::INBOX_GROUPS;
 use super::outbox::ProgressCache;
 use super::{
-    ALL_KEYS, DRAFTS, INBOX, InboxRecord, Key, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Transaction,
+    ALL_KEYS, DRAFTS, INBOX, InboxRecord, Key, OUTBOX_TEXTS, Readable, Records, SUMMARIES, TIMELINE, Table, Transaction,
 };
 use crate::contacts::SearchQuery;
 use crate::error::Result;
 use crate::{Author, ConversationMessage, ConversationSummary, Direction, SearchResult};
 
 const PREVIEW_CHARACTERS: usize = 100;
+/// By peer and position: the received messages after the first unread one that are marked as read.
+const READ_POSITIONS: Table<()> = Table::with_version(250, 1);
 
 /// A reference to a message of the inbox or the outbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +88,9 @@ impl<Raw: Readable> Records<Raw> {
     pub fn list_conversations(&self) -> Result<Vec<ConversationSummary>> {
         let mut summaries = Vec::new();
         for stored in self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)? {
-            let StoredSummary { peer_id, name, end_position, unread_count, first_unread_position, .. } = stored;
+            let first_unread_position =
+                self.find_first_unread_position(&stored)?.unwrap_or(stored.first_unread_position);
+            let StoredSummary { peer_id, name, end_position, unread_count, .. } = stored;
             let latest = self.list_last_entries(peer_id, 0..u64::MAX, 1)?.pop();
             let local_unix_millis = latest.map_or(stored.changed_unix_millis, |entry| entry.unix_millis);
             let latest = latest.map(|entry| self.load_text_and_time(entry)).transpose()?.flatten();
@@ -177,14 +181,30 @@ impl<Raw: Readable> Records<Raw> {
     /// Returns the unread messages, by conversation and position.
     pub(super) fn list_unread_entries(&self) -> Result<Vec<UnreadEntry>> {
         let (summaries, mut unread) = (self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)?, Vec::new());
-        for StoredSummary { peer_id: peer, first_unread_position, .. } in summaries {
-            for entry in self.list_last_entries(peer, first_unread_position..u64::MAX, usize::MAX)?.iter().rev() {
-                if let MessageReference::Inbox(index) = entry.reference {
-                    unread.push(UnreadEntry { peer, position: entry.position, index });
-                }
-            }
+        for summary in summaries {
+            self.iter_unread_entries(&summary)?.try_for_each(|entry| entry.map(|entry| unread.push(entry)))?;
         }
         Ok(unread)
+    }
+
+    fn iter_unread_entries(&self, summary: &StoredSummary) -> Result<impl Iterator<Item = Result<UnreadEntry>>> {
+        let (peer, peer_key) = (summary.peer_id, summary.peer_id.0.into());
+        let find_unread = move |TimelineEntry { position, reference, .. }| {
+            let MessageReference::Inbox(index) = reference else { return Ok(None) };
+            let is_unread = self.get(READ_POSITIONS, (peer_key, position, 0))?.is_none();
+            Ok(is_unread.then_some(UnreadEntry { peer, position, index }))
+        };
+        let keys = (peer_key, summary.first_unread_position, 0)..(peer_key, u64::MAX, 0);
+        let entries = self.tables.iter_values(TIMELINE, keys)?;
+        Ok(entries.filter_map(move |entry| entry.map_err(Into::into).and_then(find_unread).transpose()))
+    }
+
+    /// The stored position is only a lower bound, since sent and erased messages can follow it.
+    fn find_first_unread_position(&self, summary: &StoredSummary) -> Result<Option<u64>> {
+        if summary.unread_count == 0 {
+            return Ok(None);
+        }
+        Ok(self.iter_unread_entries(summary)?.next().transpose()?.map(|entry| entry.position))
     }
 
     pub fn get_recipient_id(&self, outbox_id: u64) -> Result<ClientId> {
@@ -308,7 +328,17 @@ impl Transaction<'_> {
             return Ok(());
         }
         summary.first_unread_position = end_position;
+        self.tables.remove_range(READ_POSITIONS, key..(key.0, end_position, 0))?;
         self.store_unread_count(summary)
+    }
+
+    /// Marks the messages from `peer` at `positions` as read.
+    pub(super) fn mark_positions_read(&mut self, peer: ClientId, positions: &[u64]) -> Result<()> {
+        let summary = self.get(SUMMARIES, (peer.0.into(), 0, 0))?;
+        let Some(summary) = summary.filter(|_| !positions.is_empty()) else { return Ok(()) };
+        positions.iter().try_for_each(|&position| self.insert(READ_POSITIONS, (peer.0.into(), position, 0), &()))?;
+        self.mark_read(peer, self.find_first_unread_position(&summary)?.unwrap_or(summary.end_position))?;
+        self.recount_unread_messages(peer)
     }
 
     /// Counts the unread messages from `peer` again, after a deletion.
@@ -317,8 +347,8 @@ impl Transaction<'_> {
     }
 
     fn store_unread_count(&mut self, mut summary: StoredSummary) -> Result<()> {
-        let entries = self.list_last_entries(summary.peer_id, summary.first_unread_position..u64::MAX, usize::MAX)?;
-        summary.unread_count = entries.iter().filter(|entry| entry.get_outbox_id().is_none()).count() as u64;
+        let unread_count = self.iter_unread_entries(&summary)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+        summary.unread_count = unread_count;
         self.insert(SUMMARIES, (summary.peer_id.0.into(), 0, 0), &summary)
     }
 }

@@ -226,7 +226,8 @@ fn follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded() {
             run_call(alice.client.list_inbox(0));
         }
         alice.update(|records| records.set_blocked(&bob.contact, true));
-        let mut messages = alice.client.store.read(|records| records.list_inbox_without_record(1)).unwrap();
+        let filter = InboxFilter { start_index: 1, ..InboxFilter::default() };
+        let mut messages = alice.client.store.read(|records| records.list_inbox_without_record(&filter)).unwrap();
         assert_eq!(messages.len(), usize::from(!is_listed));
         alice.update(|records| records.set_blocked(&bob.contact, false));
         messages.extend(run_call(alice.client.list_inbox(messages.last().map_or(1, |message| message.index + 1))));

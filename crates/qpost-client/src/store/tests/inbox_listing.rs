@@ -90,3 +90,70 @@ fn group_text_shows_a_later_revocation_and_a_changed_key_of_its_writer() {
     qpost_rounds::Directory::replace(&alice.client.environment, &[], [bob.contact.id].into_iter().collect()).unwrap();
     assert_eq!(list_warnings(), ([[true; 2]; 2], true));
 }
+
+#[test]
+fn message_behind_an_unread_one_of_its_conversation_is_marked_as_read() {
+    let [alice, bob] = [0, 1].map(Party::create);
+    for (round, text) in (0..).zip(["a", "b", "c", "d"]) {
+        alice.receive_cell(&bob, &bob.send_message(&alice, text, round), None);
+    }
+    for (index, expected_texts, expected_position) in [(1, "acd", 0), (3, "ac", 0), (0, "c", 2), (2, "", 4)] {
+        alice.update(|records| records.mark_messages_read([index].into()));
+        let unread = run_call(alice.client.filter_inbox(InboxFilter { is_unread: true, ..InboxFilter::default() }));
+        assert_eq!(list_texts(unread), expected_texts, "W794");
+        let summary = run_call(alice.client.list_conversations()).remove(0);
+        assert_eq!(summary.unread_count, expected_texts.len() as u64);
+        assert_eq!(summary.first_unread_position, expected_position);
+    }
+}
+
+fn list_follower_filters() -> [InboxFilter; 3] {
+    let unread = InboxFilter { is_unread: true, ..InboxFilter::default() };
+    [unread, InboxFilter { from: "client".into(), ..InboxFilter::default() }, InboxFilter::default()]
+}
+
+/// Returns the texts of `filter`, and advances it past them.
+fn poll_texts(party: &Party, filter: &mut InboxFilter) -> String {
+    let messages = run_call(party.client.filter_inbox(filter.clone()));
+    filter.start_index = messages.last().map_or(filter.start_index, |message| message.index + 1);
+    list_texts(messages)
+}
+
+#[test]
+fn only_follower_gets_no_message_twice_after_an_unblocking() {
+    for mut filter in list_follower_filters() {
+        let [alice, bob] = [0, 1].map(Party::create);
+        alice.receive_cell(&bob, &bob.send_message(&alice, "a", 0), None);
+        assert_eq!([(); 2].map(|()| poll_texts(&alice, &mut filter)), ["a", ""]);
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        assert_eq!(poll_texts(&alice, &mut filter), "", "W795");
+    }
+}
+
+#[test]
+fn lagging_follower_with_a_filter_gets_a_hidden_message_after_an_unblocking() {
+    for mut filter in list_follower_filters() {
+        let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+        alice.receive_cell(&carol, &carol.send_message(&alice, "a", 0), None);
+        assert_eq!(poll_texts(&alice, &mut filter), "a");
+        for (round, sender, text) in [(1, &bob, "b"), (2, &carol, "c")] {
+            alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+        }
+        run_call(alice.client.list_inbox(0));
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        assert_eq!(poll_texts(&alice, &mut filter), "c");
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        assert_eq!(poll_texts(&alice, &mut filter), "b", "L796");
+    }
+}
+
+#[test]
+fn first_unread_position_is_that_of_an_existing_message() {
+    let [alice, bob] = [0, 1].map(Party::create);
+    alice.receive_cell(&bob, &bob.send_message(&alice, "deleted", 0), None);
+    run_call(alice.client.delete_message(MessageReference::Inbox(0)));
+    alice.queue_message(&bob, "sent");
+    alice.receive_cell(&bob, &bob.send_message(&alice, "unread", 1), None);
+    assert_eq!(run_call(alice.client.list_conversations())[0].first_unread_position, 2, "W797");
+}
