@@ -29,6 +29,7 @@ pub mod rendezvous;
 pub mod reply;
 pub mod restart;
 pub mod revocation;
+pub mod row_set;
 pub mod row_writers;
 pub mod schedule;
 pub mod selector;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use qpost_protocol::code::Code;
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::table::{Entry, Page, PageGeometry, PageShape};
 use qpost_protocol::window::{PASS_ROUNDS, PageRanges, PageWindow, intersect_rows};
 use qpost_protocol::{ClientId, Round};
@@ -29,6 +30,8 @@ const MAX_RECENT_AGE: u64 = 54;
 const CATCH_UP_URGENCY: u64 = 18;
 /// That of a long page, which only long windows have.
 const LONG_URGENCY: u64 = 60;
+/// That of a page whose only unfinished lines are lost.
+const LOST_URGENCY: u64 = 2;
 /// The new lines of one reading from which the member has been absent.
 const MIN_ABSENCE_LINES: u64 = 18;
 /// The lines from which a long page is better than short ones.
@@ -85,6 +88,8 @@ enum SegmentState {
     Forgotten,
     /// The fingerprint of one reading of exactly these lines.
     Unconfirmed(u32),
+    /// They are unread, and a page has shown that too few servers hold a row of them.
+    Lost,
 }
 
 /// A cell that an entry has named.
@@ -127,7 +132,8 @@ fn extract_lines(
             segments.push(segment);
             continue;
         }
-        let is_comparable = segment.state == SegmentState::Unread || overlap == segment.lines;
+        let is_comparable =
+            matches!(segment.state, SegmentState::Unread | SegmentState::Lost) || overlap == segment.lines;
         let state = if is_comparable { segment.state } else { SegmentState::Forgotten };
         let parts = [segment.lines.start..overlap.start, overlap.end..segment.lines.end];
         segments.extend(parts.into_iter().filter(|part| !part.is_empty()).map(|lines| Segment { lines, state }));
@@ -162,7 +168,9 @@ fn normalize_segments(segments: &mut Vec<Segment>) {
     let is_large = segments.len() > 2 * MAX_READINGS;
     segments.dedup_by(|next, previous| {
         let is_joined = match (previous.state, next.state) {
-            (SegmentState::Unread, SegmentState::Unread) => previous.lines.end == next.lines.start,
+            (SegmentState::Unread, SegmentState::Unread) | (SegmentState::Lost, SegmentState::Lost) => {
+                previous.lines.end == next.lines.start
+            }
             (SegmentState::Forgotten, SegmentState::Forgotten) => previous.lines.end == next.lines.start || is_large,
             _ => false,
         };
@@ -258,7 +266,8 @@ impl GroupScan {
     pub fn has_unread_lines(&self, line_count: u64) -> bool {
         let end_line = self.get_end_line().unwrap_or(0).saturating_sub(line_count);
         self.segments.values().flatten().any(|Segment { lines, state }| {
-            lines.start < self.catch_up_end_line || (*state == SegmentState::Unread && lines.start < end_line)
+            lines.start < self.catch_up_end_line
+                || (matches!(state, SegmentState::Unread | SegmentState::Lost) && lines.start < end_line)
         })
     }
 
@@ -278,24 +287,38 @@ impl GroupScan {
 
     /// Records a reading of `page` in a fetch with `window`, and adds the cells that it names to `backlog`. `read_entries`
     /// returns a writer's entries in some of its lines, and `open_entries` the group's cells among them, with their rounds.
+    /// The page lacks the entries of `lost_lines`.
     pub fn record_page(
         &mut self,
         (page, column): (Page, usize),
-        (code, window): (Code, &PageWindow),
+        (code, window, lost_lines): (Code, &PageWindow, &[Range<u64>]),
         backlog: &mut Backlog,
         read_entries: impl Fn(ClientId, Range<u64>) -> Vec<Entry>,
         open_entries: impl Fn(ClientId, &[Entry]) -> Vec<(CellKey, Round)>,
     ) {
         let geometry = PageGeometry::new(page.shape, code);
         let lines = intersect_rows(&geometry.get_lines(page.block), &window.get_lines());
+        let intact_parts = RowSet::from_ranges(lost_lines).list_other_rows(&lines);
         for writer in geometry.iter_senders(page, column).filter(|_| page.shape != PageShape::Tags) {
-            let entries = self.record_lines((writer, &lines), (code, window), |lines| read_entries(writer, lines));
+            lost_lines.iter().for_each(|lost| self.record_lost_lines(writer, &intersect_rows(lost, &lines)));
+            let record_part =
+                |part| self.record_lines((writer, part), (code, window), |lines| read_entries(writer, lines));
+            let entries = Vec::from_iter(intact_parts.iter().flat_map(record_part));
             for (key, round) in if entries.is_empty() { Vec::new() } else { open_entries(writer, &entries) } {
                 self.found_cells.entry(key).or_insert_with(|| {
                     backlog.cells.insert(key, Some(round));
                     FoundCell { round, is_finished: false }
                 });
             }
+        }
+    }
+
+    /// Marks the unfinished ones of `lines` of `writer` as lost, so that their page delays no other.
+    fn record_lost_lines(&mut self, writer: ClientId, lines: &Range<u64>) {
+        if let Some(segments) = self.segments.get_mut(&writer) {
+            let overlaps = extract_lines(segments, lines, |_| true);
+            segments.extend(overlaps.into_iter().map(|segment| Segment { state: SegmentState::Lost, ..segment }));
+            normalize_segments(segments);
         }
     }
 
@@ -369,11 +392,14 @@ impl GroupScan {
     ) -> Option<PageDemand> {
         let (segments, end_line) = (&self.segments[&writer], self.get_end_line()?);
         let later = &segments[segments.partition_point(|segment| segment.lines.end <= lines.start)..];
-        let (mut unread, mut read) = (None, None);
+        let (mut unread, mut read, mut lost) = (None, None, None);
         for segment in later.iter().take_while(|segment| segment.lines.start < lines.end) {
             let overlap = intersect_rows(&segment.lines, lines);
             let total = match segment.state {
                 SegmentState::Unread => &mut unread,
+                // Only a short page tells the lost lines from their neighbors.
+                SegmentState::Lost if shape == PageShape::Long => continue,
+                SegmentState::Lost => &mut lost,
                 SegmentState::Unconfirmed(_) if overlap == segment.lines => &mut read,
                 SegmentState::Unconfirmed(_) if window.long_line_count > 0 => continue,
                 // The reading that this would start could be forgotten before its confirmation.
@@ -430,7 +456,14 @@ impl GroupScan {
             };
             create_demand(age, rank, u64::MAX)
         });
-        let precedence = first_demand.iter().chain(&second_demand).map(|demand| demand.precedence).max()?;
-        first_demand.max(second_demand).map(|demand| PageDemand { precedence, ..demand })
+        // Their rows can return. The order varies, so that a line which stays lost does not take the polls of the others.
+        let lost_demand = lost.map(|(first_line, _)| PageDemand {
+            urgency: if is_expiring(end_line - first_line) { CATCH_UP_URGENCY } else { LOST_URGENCY },
+            order: compute_fingerprint(&(first_line, end_line)).into(),
+            precedence: Precedence::Dummy,
+        });
+        let demands = [first_demand, second_demand, lost_demand].into_iter().flatten();
+        let precedence = demands.clone().map(|demand| demand.precedence).max()?;
+        demands.max().map(|demand| PageDemand { precedence, ..demand })
     }
 }

@@ -107,17 +107,27 @@ impl<'a, S: RowSource> PageRows<'a, S> {
         };
         let latest = self.latest_lines.take().filter(|latest| (latest.block, latest.row_offset) == (block, row_offset));
         let shares = latest.map(|latest| latest.shares).or_else(|| lines.clone().map(read_line).collect())?;
-        let page_share = geometry.assemble_share(page, lines, &shares);
+        let is_lost = |&line: &u64| {
+            let row = self.plan.lines.find_line_rows(line).and_then(|mut rows| rows.nth(row_offset as usize));
+            row.is_some_and(|row| self.plan.lost_rows.has_any_row(&(row..row + 1)))
+        };
+        let lost_lines = Vec::from_iter(lines.clone().filter(|line| !self.plan.lost_rows.is_empty() && is_lost(line)));
+        let mut page_share = geometry.assemble_share(page, lines, &shares);
+        geometry.mark_lost_lines(&mut page_share, block, &lost_lines);
         self.latest_lines.replace(Some(LineShares { block, row_offset, shares }));
         Some(page_share)
     }
 
-    /// Copies the first codewords of each row, which hold its stamps and tags.
+    /// Copies the first codewords of each row, which hold its stamps and tags. A page with a lost row is empty, so
+    /// that no client confirms it.
     fn read_index_page(&self, index: u64) -> Option<Vec<Fp>> {
         let (code, page_length) = (self.plan.code, legacy::get_page_length(self.plan.code));
         let (entry_length, group_length) = (legacy::get_entry_codewords(code), code.get_group_codewords());
         let rows = index * page_length..self.series.bounds[1].min((index + 1) * page_length);
         let mut page_share = vec![Fp::ZERO; code.get_row_elements()];
+        if self.plan.lost_rows.has_any_row(&rows) {
+            return Some(page_share);
+        }
         for row in intersect_rows(&rows, &self.plan.rows) {
             let (share, start) = (self.source.read_rows(row..row + 1)?, (row - rows.start) as usize * entry_length);
             for (target, source) in page_share.chunks_mut(group_length).zip(share.chunks(group_length)) {

@@ -10,6 +10,7 @@ use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quor
 use qpost_protocol::poll::{
     FetchContext, FetchHeader, FetchScheme, FetchWidth, PriorityLimit, select_deferred_fetches, select_excess_fetches,
 };
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::table::LineIndex;
 use serde::Serialize;
 
@@ -67,6 +68,8 @@ pub struct PollPlan {
     pub(super) rows: Range<u64>,
     /// These rows read as zeros too, even at a server that has not overwritten them yet.
     pub voided_rows: Vec<Range<u64>>,
+    /// These rows read as zeros because too few live servers hold them. The pages that would list one show that.
+    pub lost_rows: RowSet,
     /// The lines that this server's ledger has. Servers at different heights agree on each line that they both have.
     #[serde(skip)]
     pub lines: Arc<LineIndex>,
@@ -116,6 +119,7 @@ impl PollPlan {
             code,
             rows,
             voided_rows: Vec::new(),
+            lost_rows: RowSet::default(),
             lines: Arc::default(),
             fetches,
             priority_limit,

@@ -16,7 +16,7 @@ pub trait RowSource {
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>>;
 }
 
-/// The rows of `source`, with zeros in those that `plan` voids.
+/// The rows of `source`, with zeros in those that `plan` voids or has lost.
 pub(super) struct PlannedRows<'a, S> {
     pub plan: &'a PollPlan,
     pub source: &'a S,
@@ -24,13 +24,23 @@ pub(super) struct PlannedRows<'a, S> {
 
 impl<S: RowSource> RowSource for PlannedRows<'_, S> {
     fn has_rows(&self, rows: Range<u64>) -> bool {
-        self.source.has_rows(rows)
+        self.plan.lost_rows.list_other_rows(&rows).into_iter().all(|part| self.source.has_rows(part))
     }
 
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>> {
         let get_offset = |row: u64| (row - rows.start) as usize * self.plan.code.get_row_elements();
-        let mut elements =
-            self.source.read_rows(rows.clone()).filter(|elements| elements.len() == get_offset(rows.end))?;
+        let mut elements = Vec::new();
+        for part in self.plan.lost_rows.list_other_rows(&rows) {
+            let (start, end) = (get_offset(part.start), get_offset(part.end));
+            let stored = self.source.read_rows(part).filter(|stored| stored.len() == end - start)?;
+            if start == 0 {
+                elements = stored;
+            } else {
+                elements.resize(start, Fp::ZERO);
+                elements.extend(stored);
+            }
+        }
+        elements.resize(get_offset(rows.end), Fp::ZERO);
         for row in self.plan.voided_rows.iter().flat_map(|voided| intersect_rows(&rows, voided)) {
             elements[get_offset(row)..get_offset(row + 1)].fill(Fp::ZERO);
         }

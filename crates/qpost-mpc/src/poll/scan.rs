@@ -62,6 +62,7 @@ pub fn scan_windows(
     is_included: impl Fn(&PlannedFetch) -> bool,
     source: &impl RowSource,
 ) -> Vec<Option<Vec<Fp>>> {
+    let source = &PlannedRows { plan, source };
     let create_reply = |(fetch, selectors): (&PlannedFetch, &Vec<_>)| {
         (!selectors.is_empty()
             && is_included(fetch)
@@ -83,7 +84,6 @@ pub fn scan_windows(
             }
         }
     }
-    let source = &PlannedRows { plan, source };
     for (class, scans) in scans_by_class {
         scan_blocks(plan.code, scans, &ClassRows { class, source }, &mut replies);
     }

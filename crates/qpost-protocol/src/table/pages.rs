@@ -1,8 +1,8 @@
 //! Pages: the entries of some senders in consecutive lines, which a poll reads like a cell.
 //!
 //! Pages are not stored. A server obtains its code share of one by adding its shares of the rows of each group of lines, and
-//! concatenating the codewords of the page's fields. The last codeword is 1, which tells a page without entries from a
-//! reply of zeros.
+//! concatenating the codewords of the page's fields. The last codeword is the *marker*. It is 1, which tells a page without
+//! entries from a reply of zeros, plus one bit for each part of the page that has a line whose row is lost.
 
 use std::ops::Range;
 
@@ -17,6 +17,11 @@ use super::{
 use crate::ClientId;
 use crate::code::Code;
 use crate::parameters::COLUMN_COUNT;
+use crate::window::intersect_rows;
+
+/// The parts of a page that its marker tells apart. Those of a short page are single lines. An altered reply has a valid marker
+/// with a probability of 2^-13.
+const MARKER_PARTS: u64 = 18;
 
 /// The proportions of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -149,6 +154,27 @@ impl PageGeometry {
         page_share
     }
 
+    /// Returns the lines of each part that a marker tells apart.
+    fn get_part_lines(&self) -> u64 {
+        self.line_count.div_ceil(MARKER_PARTS)
+    }
+
+    /// Records in the marker of `page_share`, which is from [`Self::assemble_share`], that the rows of `lost_lines` of `block` are lost.
+    pub fn mark_lost_lines(&self, page_share: &mut [Fp], block: u64, lost_lines: &[u64]) {
+        let get_bit = |line: &u64| 1u32 << ((line - self.get_lines(block).start) / self.get_part_lines());
+        let (bits, length) =
+            (lost_lines.iter().fold(0, |bits, line| bits | get_bit(line)), self.code.get_group_codewords());
+        page_share.chunks_mut(length).for_each(|target| target[length - 1] += Fp::new(bits));
+    }
+
+    /// Returns the ascending ranges of the lines of `block` whose entries the page `cell` may lack, unless its marker is invalid.
+    pub fn read_lost_lines(&self, block: u64, cell: &[Fp]) -> Option<Vec<Range<u64>>> {
+        let bits = cell.last()?.value().checked_sub(1).filter(|bits| bits >> MARKER_PARTS == 0)?;
+        let (lines, part_lines) = (self.get_lines(block), self.get_part_lines());
+        let starts = (0..MARKER_PARTS).filter(|part| bits >> part & 1 == 1).map(|part| lines.start + part * part_lines);
+        Some(starts.map(|start| intersect_rows(&(start..start + part_lines), &lines)).collect())
+    }
+
     /// Returns the nonzero entries of `sender` in `lines`, which must be in `block`. `cell` is its page in stored order.
     /// The entries of a page of tags have zero as their masked position.
     pub fn read_entries(&self, sender: ClientId, block: u64, cell: &[Fp], lines: Range<u64>) -> Vec<Entry> {
@@ -185,6 +211,23 @@ mod tests {
             if COLUMN_COUNT.is_multiple_of(code.get_stripe_lanes()) {
                 assert_eq!((short.line_count, long.line_count, tags.line_count), (18, 558, 13), "{code:?}");
             }
+        }
+    }
+
+    #[test]
+    fn marker_covers_each_lost_line_and_no_other_of_a_short_page() {
+        for geometry in Code::iter_codes().flat_map(|code| PageShape::ALL.map(|shape| PageGeometry::new(shape, code))) {
+            let (page, lines) = (Page { shape: geometry.shape, block: 1, slice: 0 }, geometry.get_lines(1));
+            let mut share = geometry.assemble_share(page, 0..0, &[]);
+            assert_eq!(geometry.read_lost_lines(1, &share), Some(Vec::new()));
+            geometry.mark_lost_lines(&mut share, 1, &[lines.start, lines.end - 1]);
+            let lost_lines = Vec::from_iter(geometry.read_lost_lines(1, &share).unwrap().into_iter().flatten());
+            assert!(lost_lines.contains(&lines.start) && lost_lines.contains(&(lines.end - 1)));
+            assert!(
+                lost_lines.len() <= if geometry.shape == PageShape::Long { 62 } else { 2 },
+                "lost_lines is {lost_lines:?}"
+            );
+            assert_eq!([Fp::ZERO, -Fp::ONE].map(|marker| geometry.read_lost_lines(1, &[marker])), [None, None]);
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use qpost_mpc::{MpcError, Step};
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use qpost_runtime::UploadHistory;
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,8 @@ pub struct AttemptHistory {
     failure_rounds: Mutex<Range<Round>>,
     /// The latest round for which this server sent its shares of the poll replies in time, or had none to send.
     pub answered_poll_round: Mutex<Option<Round>>,
+    /// The rows that this server regarded as lost when it last entered the polls.
+    pub lost_rows: Mutex<RowSet>,
     /// The latest consecutive rounds whose polls this server answered promptly.
     pub(super) prompt_poll_rounds: watch::Sender<Range<Round>>,
     /// Whether the steps of the latest shuffle took longer than a round.

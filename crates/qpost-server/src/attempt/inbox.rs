@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_net::HeldBytes;
 use qpost_protocol::codec::{decode, encode};
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -32,7 +33,7 @@ pub struct AttemptId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageKind {
-    /// To all: the sender has entered the attempt. The payload is its [`LinkStatus`].
+    /// To all: the sender has entered the attempt. The payload is its [`LinkStatus`] and its absent rows.
     Ready,
     /// To the leader: what the sender holds.
     Report,
@@ -52,6 +53,8 @@ pub fn encode_message(attempt: AttemptId, kind: MessageKind, payload: &[u8]) -> 
 pub struct PeerMessages {
     pub attempt: AttemptId,
     link: Option<LinkStatus>,
+    /// The settled rows that it has in no encoding. Only the attempts of polls announce any.
+    pub absent_rows: RowSet,
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
     pub has_queried: bool,
@@ -112,9 +115,17 @@ impl AttemptInbox {
         let state = &mut *self.state.lock();
         let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
         if is_new_attempt {
-            state
-                .peers
-                .insert(from, PeerMessages { attempt, link: None, report: None, manifest: None, has_queried: false });
+            state.peers.insert(
+                from,
+                PeerMessages {
+                    attempt,
+                    link: None,
+                    absent_rows: RowSet::default(),
+                    report: None,
+                    manifest: None,
+                    has_queried: false,
+                },
+            );
             state.attempt_change_count += 1;
         }
         let mut charge_payload = || {
@@ -129,7 +140,10 @@ impl AttemptInbox {
             (MessageKind::Report | MessageKind::Manifest, _) if payload.len() > MAX_REPORT_BYTES => {
                 state.drop_counter.record_drop("reports", from, payload.len());
             }
-            (MessageKind::Ready, Some(peer)) => peer.link = decode(&payload).ok(),
+            (MessageKind::Ready, Some(peer)) => {
+                (peer.link, peer.absent_rows) =
+                    decode(&payload).map(|(link, rows)| (Some(link), rows)).unwrap_or_default()
+            }
             (MessageKind::Report, Some(peer)) => peer.report = charge_payload().or(peer.report.take()),
             (MessageKind::Manifest, Some(peer)) => peer.manifest = charge_payload().or(peer.manifest.take()),
             (MessageKind::Query, Some(peer)) => peer.has_queried = true,

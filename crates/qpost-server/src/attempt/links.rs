@@ -26,7 +26,7 @@ pub struct LinkStatus {
     /// What it has recently sent per round.
     #[serde(with = "postcard::fixint::le")]
     pub upload_kilobytes: u32,
-    /// The row from which it holds all settled ones in the polled code, or 0 if it lacks none.
+    /// The row from which it holds all settled ones in the polled code that are not lost, or 0 if it lacks none.
     pub first_held_row: u64,
 }
 

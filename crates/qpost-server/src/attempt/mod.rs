@@ -22,6 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use qpost_mpc::MpcError;
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use tokio::time::{Instant, sleep_until};
@@ -79,6 +80,8 @@ pub struct AttemptDriver {
     pause: Mutex<Option<overload::Pause>>,
     /// What this server announces as its [first held row](links::LinkStatus::first_held_row).
     pub first_held_row: AtomicU64,
+    /// What it announces as its [absent rows](inbox::PeerMessages::absent_rows).
+    pub absent_rows: Mutex<RowSet>,
 }
 
 impl AttemptDriver {
@@ -100,6 +103,7 @@ impl AttemptDriver {
             doubling_count: Mutex::default(),
             pause: Mutex::default(),
             first_held_row: AtomicU64::default(),
+            absent_rows: Mutex::default(),
         }
     }
 
@@ -112,6 +116,12 @@ impl AttemptDriver {
     /// Returns the first held row that each of `servers` has announced last.
     pub fn list_first_held_rows(&self, servers: &ServerSet) -> Vec<u64> {
         self.inbox.state.lock().collect_links(servers).0.values().map(|status| status.first_held_row).collect()
+    }
+
+    /// Returns the absent rows that each of `servers` has announced last, or none.
+    pub fn list_absent_rows(&self, servers: &ServerSet) -> Vec<RowSet> {
+        let peers = &self.inbox.state.lock().peers;
+        servers.iter().map(|id| peers.get(&id).map(|peer| peer.absent_rows.clone()).unwrap_or_default()).collect()
     }
 
     fn get_pipeline(&self) -> Pipeline {

@@ -94,13 +94,14 @@ impl Attempt<'_> {
         let prefers_light_work = self.context.prefers_light_work.load(Ordering::Relaxed);
         let (total_bytes, round_duration) =
             (self.context.traffic.get_totals().bytes_sent, self.context.parameters.get_round_duration());
-        let status = encode(&LinkStatus {
+        let status = LinkStatus {
             bytes_per_second: self.context.link_bytes_per_second,
             is_lagging,
             prefers_light_work,
             upload_kilobytes: self.driver.history.measure_upload(total_bytes, round_duration),
             first_held_row: self.driver.first_held_row.load(Ordering::Relaxed),
-        });
+        };
+        let status = encode(&(status, &*self.driver.absent_rows.lock()));
         loop {
             let current = connected.borrow_and_update().clone();
             current

@@ -41,6 +41,8 @@ pub enum ManifestFault {
     TooManyPreparations { count: usize, max_count: usize },
     #[error("its rows {rows:?} leave out some of the stored rows {stored_rows:?}")]
     OmittedRows { rows: Range<u64>, stored_rows: Range<u64> },
+    #[error("it names the rows {0:?} as lost, and enough servers have announced one of them")]
+    HiddenRows(Range<u64>),
     #[error("it names a dropbox code with {0} lanes, which is not stored")]
     UnknownCode(usize),
     #[error("it names a fetch of another round or of no client: client {}, round {}", .0.client, .0.round)]

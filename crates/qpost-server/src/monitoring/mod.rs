@@ -76,15 +76,17 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     let (first_observed_round, commits) = monitoring.history.lock().list_commits();
     let end_row =
         state.rows.end.saturating_sub(state.find_committed_bodies().map_or(0, |(_, layout)| layout.get_row_count()));
-    // Every window includes these.
+    // Every window includes these, unless they are lost.
     let recent_count = RECENT_CHUNKS * state.epoch.code_lanes as u64;
     let recent_rows = state.rows.start.max(end_row.saturating_sub(recent_count)).min(end_row)..end_row;
+    let recent_rows = monitoring.attempts.lost_rows.lock().list_other_rows(&recent_rows);
+    let recent_store = monitoring.dropbox.open_code(state.epoch.get_code());
     // Every server lacks the rows of the latest commit for a moment.
     let lanes = state.codes.polled_lanes;
     let connected = monitoring.context.mesh.get_connected();
     let is_absent = |&&id: &&_| !connected.contains(id) && state.epoch.find_holder_index(id).is_none();
     HealthReport {
-        lacks_recent_rows: monitoring.dropbox.count_missing_rows(state.epoch.get_code(), recent_rows) > 0,
+        lacks_recent_rows: !recent_rows.into_iter().all(|rows| recent_store.has_rows(rows)),
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(FetchWidth::Narrow),
         idle_poll_round_count: monitoring.count_idle_poll_rounds(),
         is_certified_epoch_refused: monitoring.context.is_fenced()

@@ -390,3 +390,23 @@ fn client_reads_an_announcement_from_long_before_its_first_reply() {
     cluster.run_rounds(1);
     cluster.assert_texts(2, 30, &["0a"]);
 }
+
+/// All three texts are in one page of the sender table, which a member reads as a whole.
+#[test]
+fn texts_beside_lost_lines_are_read_and_one_in_them_after_its_holders_return() {
+    let mut cluster = start_group(1, 5, 5, Default::default());
+    cluster.stop_client(4);
+    let [_, lost_rows, _] = [1, 2, 3].map(|writer| {
+        let first_row = cluster.get_status(0).retained_row_count;
+        cluster.write_text(writer, &format!("{writer}a"));
+        cluster.run_rounds(4);
+        first_row..cluster.get_status(0).retained_row_count
+    });
+    cluster.assert_texts(OWNER, 10, &["1a", "2a", "3a"]);
+    crate::row_availability::destroy_rows(&mut cluster, 0..7, &Vec::from_iter(lost_rows));
+    cluster.start_client(4);
+    cluster.run_rounds(30);
+    cluster.assert_texts(4, 0, &["1a", "3a"]);
+    (7..10).for_each(|server| cluster.restart_server(server));
+    cluster.assert_texts(4, 30, &["1a", "2a", "3a"]);
+}

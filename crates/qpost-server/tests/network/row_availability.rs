@@ -118,14 +118,21 @@ fn old_and_new_mail_is_read_after_30_percent_of_a_grown_network_return() {
 
 /// Deletes `row` on every server, so that none can repair it.
 fn destroy_row(cluster: &mut Cluster, row: u64) {
-    let (code, server_count) = (Code::from_lanes(cluster.get_status(0).code_lanes), cluster.servers.len());
-    cluster.crash_servers(0..server_count);
-    for server in 0..server_count {
+    destroy_rows(cluster, 0..cluster.servers.len(), &[row]);
+}
+
+/// Crashes all servers, and restarts `servers` without the ascending `rows`.
+pub fn destroy_rows(cluster: &mut Cluster, servers: Range<usize>, rows: &[u64]) {
+    let code = Code::from_lanes(cluster.get_status(0).code_lanes);
+    cluster.crash_servers(0..cluster.servers.len());
+    for server in servers {
         let environment = Environment::from_disk(Arc::new(cluster.simulation.get_disk(cluster.servers[server].host)));
         let store = Dropbox::open(&environment, 12).unwrap().open_code(code);
-        let later_rows = store.read_rows(row + 1..store.find_missing_rows(row..u64::MAX >> 16)[0].start).unwrap();
-        store.remove_rows_from(row).unwrap();
-        store.write_rows(row + 1, &later_rows).unwrap();
+        for &row in rows {
+            let later_rows = store.read_rows(row + 1..store.find_missing_rows(row..u64::MAX >> 16)[0].start).unwrap();
+            store.remove_rows_from(row).unwrap();
+            store.write_rows(row + 1, &later_rows).unwrap();
+        }
         drop(store);
         cluster.restart_server(server);
     }
@@ -155,9 +162,60 @@ fn count_read_texts(cluster: &Cluster) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "L680")]
 fn mail_before_a_row_that_no_server_has_is_read() {
     assert_eq!(count_read_texts(&return_after_a_destroyed_row()), 2, "L680: the earlier text is unread");
+}
+
+/// Sends a text from `sender` to the stopped client 0, stops the sender, and returns the rows that were published meanwhile.
+fn deliver_text(cluster: &mut Cluster, sender: usize) -> Range<u64> {
+    let first_row = cluster.get_status(0).retained_row_count;
+    cluster.send_text(sender, 0);
+    cluster.run_rounds(4);
+    assert_eq!(cluster.clients[sender].1.lock().delivered_count, 1);
+    cluster.stop_client(sender);
+    first_row..cluster.get_status(0).retained_row_count
+}
+
+/// Client 4 keeps the rows growing.
+fn start_with_absent_recipient() -> Cluster {
+    let options = ClusterOptions { client_count: 5, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, 10, ParameterChanges::default(), options);
+    cluster.stop_client(0);
+    cluster
+}
+
+fn list_sorted_texts(cluster: &Cluster) -> Vec<String> {
+    Vec::from_iter(BTreeSet::from_iter(cluster.clients[0].1.lock().read_texts.clone()))
+}
+
+#[test]
+fn mail_between_many_lost_rows_is_read_although_the_latest_is_recent() {
+    let (mut cluster, mut lost_rows) = (start_with_absent_recipient(), Vec::new());
+    for sender in 1..4 {
+        let first_row = deliver_text(&mut cluster, sender).end;
+        cluster.run_rounds(8);
+        lost_rows.extend((first_row..cluster.get_status(0).retained_row_count - 3).step_by(3));
+    }
+    assert!(lost_rows.len() >= 12, "lost_rows is {lost_rows:?}");
+    destroy_rows(&mut cluster, 0..10, &lost_rows);
+    cluster.start_client(0);
+    cluster.run_rounds(RESUMPTION_ROUNDS + 2);
+    assert_eq!(list_sorted_texts(&cluster), ["text 0", "text 1", "text 2"]);
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    assert_eq!(query_health(&mut cluster, credential, None).unwrap().is_delivering, Some(true));
+}
+
+#[test]
+fn mail_in_rows_that_only_absent_servers_hold_is_read_after_their_return() {
+    let mut cluster = start_with_absent_recipient();
+    let [_, lost_rows, _] = [1, 2, 3].map(|sender| deliver_text(&mut cluster, sender));
+    destroy_rows(&mut cluster, 0..7, &Vec::from_iter(lost_rows));
+    cluster.start_client(0);
+    cluster.run_rounds(30);
+    assert_eq!(list_sorted_texts(&cluster), ["text 0", "text 2"]);
+    (7..10).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(15);
+    assert_eq!(list_sorted_texts(&cluster), ["text 0", "text 1", "text 2"]);
 }
 
 #[test]

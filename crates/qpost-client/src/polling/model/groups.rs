@@ -82,7 +82,13 @@ impl Model {
                     .map(|position| (CellKey { position, sender: Some(writer) }, position.row / rows_per_round))
                     .collect()
             };
-            scan.record_page(page, (self.network.scheme.code, window), &mut self.backlog, read_entries, open_entries);
+            scan.record_page(
+                page,
+                (self.network.scheme.code, window, &[]),
+                &mut self.backlog,
+                read_entries,
+                open_entries,
+            );
         }
     }
 }

@@ -234,16 +234,23 @@ impl Reader {
         let rounds = table.first_round..=fetch.id.round + REPLY_ROUNDS;
         for (id, mut scan) in records.list_group_scans()? {
             let group = records.get_group(id)?;
-            // Servers can cause a reply of zeros at will.
-            for (poll, cell) in pages.iter().filter(|(_, cell)| cell.last() == Some(&Fp::ONE)) {
+            for (poll, cell) in pages {
                 let &Poll::Page { column, page } = poll else { continue };
                 let geometry = PageGeometry::new(page.shape, code);
+                // Servers can cause a reply of zeros at will.
+                let Some(lost_lines) = geometry.read_lost_lines(page.block, cell) else { continue };
                 let read_entries = |writer, lines| geometry.read_entries(writer, page.block, cell, lines);
                 let open_entries = |writer, entries: &[_]| {
                     let locate_entry = |(round, element)| Some((locate_cell(writer, element, &(0..row_count))?, round));
                     group.open_entries(writer, entries, rounds.clone()).into_iter().filter_map(locate_entry).collect()
                 };
-                scan.record_page((page, column), (code, &window), &mut self.backlog, read_entries, open_entries);
+                scan.record_page(
+                    (page, column),
+                    (code, &window, &lost_lines),
+                    &mut self.backlog,
+                    read_entries,
+                    open_entries,
+                );
             }
             records.store_group_scan(id, Some(&scan))?;
         }

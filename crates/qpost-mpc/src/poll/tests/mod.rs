@@ -478,6 +478,7 @@ fn create_constant_scan(
         code: scheme.code,
         rows: 0..window.end,
         voided_rows: Vec::new(),
+        lost_rows: Default::default(),
         lines: Default::default(),
         priority_limit: Default::default(),
         is_whole: true,

@@ -25,6 +25,7 @@ use super::Polls;
 use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
 use super::headers::{EPOCH_PERIOD, broadcast_headers};
+use super::lost_rows::{find_absent_rows, has_other_rows};
 use super::manifest::{
     FETCH_GROUP, PollDetails, PollReport, Quorums, build_report, check_manifest, compare_fetches, lacks_holders,
     select_poll_inputs,
@@ -96,6 +97,7 @@ async fn compute_selectors<C: Channel>(
     let code = Code::from_lanes(details.code_lanes);
     let mut plan = PollPlan::new(session.get_config(), code, details.rows.clone(), planned.collect(), limits);
     plan.voided_rows = state.list_voided_rows();
+    plan.lost_rows = details.lost_rows.clone();
     plan.lines = polls.context.get_view().state.lines.clone();
     polls.record_plan(opened.round, &plan, get_format(session.get_config().threshold, details.pad_set, &plan));
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.find_polls(fetch.id.client)?.share)).collect();
@@ -123,8 +125,9 @@ async fn prepare_scan<'a>(
         let stores = Vec::from_iter(
             attempt.state.codes.list_stored_codes().into_iter().map(|code| (code, polls.dropbox.open_code(code))),
         );
+        let lost_rows = polls.collect_row_announcements().find_lost_rows();
         has_fetched_rows(opened, attempt.state, |lanes, rows| {
-            stores.iter().any(|(code, store)| code.get_lanes() == lanes && store.has_rows(rows.clone()))
+            stores.iter().any(|(code, store)| code.get_lanes() == lanes && has_other_rows(store, &rows, &lost_rows))
         })
     };
     let report = build_report(opened, quorums.holder_count, &attempt.state.codes, used_pad_set, offers_whole_rows);
@@ -133,6 +136,7 @@ async fn prepare_scan<'a>(
         let quorum = attempt.get_input_quorum(quorums.holder_count);
         let mut inputs =
             select_poll_inputs(attempt.id, reports, quorum, rows, &attempt.state.codes, whole_holder_count);
+        inputs.details.lost_rows = polls.collect_row_announcements().find_lost_rows();
         for selection in inputs.selections.values_mut() {
             selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
         }
@@ -158,7 +162,8 @@ async fn prepare_scan<'a>(
     let selection = manifest.inputs.selections.get(&FETCH_GROUP);
     let selection = selection.ok_or(manifest.describe_refusal(ManifestFault::MissingGroup(FETCH_GROUP)))?;
     let inputs = (selection, &manifest.inputs.details);
-    let fetches = check_manifest(attempt, inputs, opened, &report).map_err(|reason| {
+    let announcements = polls.collect_row_announcements();
+    let fetches = check_manifest(attempt, inputs, opened, &report, &announcements).map_err(|reason| {
         if selection.holders.contains(polls.context.id) {
             manifest.describe_refusal(reason)
         } else {
@@ -203,7 +208,8 @@ async fn prepare_scan<'a>(
     let own_fetches = fetches.iter().flatten().map(|fetch| PlannedFetch::from_context(&fetch.share.context));
     let own_fetches = own_fetches.filter(|fetch| Some(fetch.scheme.code.get_lanes()) == report.details.code_lanes);
     let (store, ledger_rows) = (polls.dropbox.open_code(plan.get_code()), polls.context.get_view().state.rows.clone());
-    let readiness = assess_readiness((&plan, &selectors), own_fetches, &ledger_rows, |rows| store.has_rows(rows));
+    let has_rows = |rows| has_other_rows(&store, &rows, &plan.lost_rows);
+    let readiness = assess_readiness((&plan, &selectors), own_fetches, &ledger_rows, has_rows);
     // The leader has not obstructed a server that lacks selectors because it has offered no rows.
     let row_holders = manifest.inputs.details.row_holders.as_ref();
     let is_skipped = row_holders.is_some_and(|holders| !holders.contains(polls.context.id)) && !offers_whole_rows;
@@ -336,8 +342,12 @@ impl AttemptPipeline for PollPipeline<'_> {
         // Mailboxes need fewer servers than an attempt does.
         self.update_fetches(&view.state, id.round);
         let store = self.polls.dropbox.open_code(Code::from_lanes(view.state.codes.polled_lanes));
-        let first_held_row = store.find_missing_rows(view.state.get_settled_rows()).last().map_or(0, |gap| gap.end);
-        self.polls.driver.first_held_row.store(first_held_row, Ordering::Relaxed);
+        let lost_rows = self.polls.collect_row_announcements().find_lost_rows();
+        let gaps = store.find_missing_rows(view.state.get_settled_rows());
+        let last_gap = gaps.iter().rev().find_map(|gap| lost_rows.list_other_rows(gap).pop());
+        self.polls.driver.first_held_row.store(last_gap.map_or(0, |gap| gap.end), Ordering::Relaxed);
+        *self.polls.driver.history.lost_rows.lock() = lost_rows;
+        *self.polls.driver.absent_rows.lock() = find_absent_rows(&self.polls.dropbox, &view.state);
         Some((view.clone(), Quorums::from_state(&view.state).participant_count))
     }
 

@@ -8,11 +8,13 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::{get_dealer_quorum, get_transcript_quorum};
 use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::reply::PadSet;
+use qpost_protocol::row_set::RowSet;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
 use super::headers::count_header_bytes;
+use super::lost_rows::RowAnnouncements;
 use super::width::list_row_holders;
 use crate::attempt::{Attempt, AttemptId};
 use crate::inputs::{
@@ -58,6 +60,8 @@ pub struct PollDetails {
     /// The reported size of the source's headers.
     pub header_bytes: usize,
     pub rows: Range<u64>,
+    /// The [lost](super::lost_rows) ones.
+    pub lost_rows: RowSet,
     /// The leader's choice, since servers learn of a change of the polled code at different times.
     pub code_lanes: usize,
     /// The pads of the replies. An attempt that fails before its endorsements uses none.
@@ -169,6 +173,7 @@ pub fn select_poll_inputs(
         header_digest: digest.unwrap_or_default(),
         header_bytes,
         rows,
+        lost_rows: RowSet::default(),
         code_lanes,
         pad_set,
         row_holders,
@@ -188,10 +193,14 @@ pub fn check_manifest<'a>(
     (selection, details): (&Selection, &PollDetails),
     opened: &'a OpenedFetches,
     report: &PollReport,
+    announcements: &RowAnnouncements,
 ) -> Result<Vec<Option<&'a OpenedFetch>>, ManifestFault> {
     let latest = attempt.context.get_view();
     if hides_rows(&details.rows, &attempt.state.rows, &latest.state.rows) {
         return Err(ManifestFault::OmittedRows { rows: details.rows.clone(), stored_rows: latest.state.rows.clone() });
+    }
+    if let Some(rows) = announcements.find_hidden_rows(&details.lost_rows) {
+        return Err(ManifestFault::HiddenRows(rows));
     }
     if ![attempt.state, &latest.state].iter().any(|state| state.codes.stored_lanes.contains(&details.code_lanes)) {
         return Err(ManifestFault::UnknownCode(details.code_lanes));

@@ -7,6 +7,7 @@ mod confirmations;
 mod endorsement;
 mod fetches;
 mod headers;
+mod lost_rows;
 mod mailbox;
 mod manifest;
 mod pending_reply;
@@ -40,6 +41,7 @@ use self::capacity::ScanCapacity;
 use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
 pub use self::fetches::deliver_fetch_batch;
+use self::lost_rows::RowAnnouncements;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
 use self::replies::{ReplyKind, ReplyMessage, WithheldShares, answer_requests};
@@ -160,6 +162,16 @@ impl Polls {
             &self.context.get_view().state.lines,
             first_rows,
         )
+    }
+
+    /// Returns what the live members have announced of their dropboxes.
+    fn collect_row_announcements(&self) -> RowAnnouncements {
+        let state = &self.context.get_view().state;
+        RowAnnouncements {
+            absent_rows: self.driver.list_absent_rows(&self.list_live_servers().intersection(&state.get_member_set())),
+            code_lanes: state.codes.polled_lanes,
+            threshold: state.threshold,
+        }
     }
 
     /// Records what this gateway's replies to the fetches of `round` state of `plan`, and requests the syndromes of `format`.
