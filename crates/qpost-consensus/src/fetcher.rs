@@ -74,15 +74,18 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// Selects a random candidate, if possible one that is not unproductive, and awaits its reply.
+    /// Selects a random candidate, if possible one that is not unproductive.
     pub fn select_peer(&mut self, candidates: &ServerSet, rng: &mut Rng) -> Option<ServerId> {
         if candidates.is_subset(&self.unproductive) {
             self.unproductive = self.unproductive.difference(candidates);
         }
         let peer = candidates.difference(&self.unproductive).iter().choose(rng)?;
-        self.pending.insert(peer);
         self.unproductive.insert(peer);
         Some(peer)
+    }
+
+    pub fn await_reply(&mut self, peer: ServerId) {
+        self.pending.insert(peer);
     }
 
     pub fn is_pending(&self, peer: ServerId) -> bool {

@@ -2,8 +2,10 @@
 
 mod application;
 mod channel;
+mod chunks;
 mod config;
 mod context;
+mod download;
 mod engine;
 mod error;
 mod fetcher;

@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use qpost_protocol::Digest;
 use qpost_protocol::codec::{DecodeError, encode_record};
 use qpost_protocol::incarnation::Incarnation;
 use qpost_runtime::{Disk, Environment};
 
+use crate::chunks::ChunkedSnapshot;
 use crate::log::{Extent, FORMAT_VERSION, Log, decode_intact, parse_records};
 use crate::voter::Batch;
 use crate::wal::{INCARNATION_NAME, Recovery, WAL_LENGTH_NAME, WAL_NAME, WriteAheadLog};
@@ -24,6 +26,9 @@ const SEGMENT_COUNT: usize = 2;
 
 /// A reply ends with the decision that reaches this length.
 const REPLY_BYTES: usize = 512 << 10;
+
+/// A reply has the index of a longer snapshot.
+const MAX_WHOLE_SNAPSHOT_BYTES: usize = 128 << 10;
 
 /// A file of consecutive decisions. A new one starts at each snapshot.
 struct Segment {
@@ -43,6 +48,8 @@ struct Files {
     wal: WriteAheadLog,
     /// Oldest first.
     segments: VecDeque<Segment>,
+    /// The stored snapshot, once a peer has needed it.
+    offered_snapshot: Option<ChunkedSnapshot>,
 }
 
 impl Files {
@@ -64,7 +71,16 @@ impl Files {
         Ok(())
     }
 
-    fn read_successors(&self, known_height: u64) -> io::Result<Content> {
+    fn load_snapshot(&mut self) -> io::Result<Option<&ChunkedSnapshot>> {
+        if self.offered_snapshot.is_none() {
+            let record = self.disk.read_file(SNAPSHOT_NAME)?.unwrap_or_default();
+            let snapshot = decode_intact::<(u64, Bytes)>(&record).ok().flatten();
+            self.offered_snapshot = snapshot.map(|(height, content)| ChunkedSnapshot::new(height, content));
+        }
+        Ok(self.offered_snapshot.as_ref())
+    }
+
+    fn read_successors(&mut self, known_height: u64) -> io::Result<Content> {
         let (mut decisions, mut byte_count) = (Vec::new(), 0);
         for height in known_height.saturating_add(1)..u64::MAX {
             let found = self.segments.iter().find_map(|segment| Some((&segment.log, *segment.extents.get(&height)?)));
@@ -76,10 +92,12 @@ impl Files {
         if !decisions.is_empty() {
             return Ok(Content::Decisions(decisions));
         }
-        let record = self.disk.read_file(SNAPSHOT_NAME)?.unwrap_or_default();
-        Ok(match decode_intact::<(u64, Bytes)>(&record) {
-            Ok(Some((height, snapshot))) if height > known_height => Content::Snapshot(snapshot),
-            _ => Content::Empty,
+        Ok(match self.load_snapshot()?.filter(|snapshot| snapshot.height > known_height) {
+            Some(snapshot) if snapshot.content.len() > MAX_WHOLE_SNAPSHOT_BYTES => {
+                Content::Index(snapshot.index.clone())
+            }
+            Some(snapshot) => Content::Snapshot(snapshot.content.clone()),
+            None => Content::Empty,
         })
     }
 }
@@ -164,7 +182,7 @@ pub async fn restore_application(
         None => Ok((WriteAheadLog::create_log(disk, incarnation)?, Vec::new())),
     };
     let (wal, logged_batches) = run_operation(environment, "open the write-ahead log", open).await?;
-    let files = Arc::new(Mutex::new(Files { disk: environment.disk.clone(), wal, segments }));
+    let files = Arc::new(Mutex::new(Files { disk: environment.disk.clone(), wal, segments, offered_snapshot: None }));
     Ok(Store { environment: environment.clone(), files, incarnation, stored_incarnation, logged_batches })
 }
 
@@ -219,6 +237,7 @@ impl Store {
     /// Makes `snapshot` durable, and prunes the blocks before the previous snapshot.
     pub(crate) async fn write_snapshot(&self, height: u64, snapshot: Bytes) -> Result<(), Error> {
         self.access_files("write the snapshot", move |files| {
+            files.offered_snapshot = None;
             files.disk.replace_file(SNAPSHOT_NAME, &encode_record(FORMAT_VERSION, &(height, snapshot)))?;
             files.start_segment(height + 1)
         })
@@ -228,5 +247,13 @@ impl Store {
     /// Reads the decisions after `known_height`, or the snapshot if they are pruned.
     pub(crate) async fn read_successors(&self, known_height: u64) -> Result<Content, Error> {
         self.access_files("read blocks for a peer", move |files| files.read_successors(known_height)).await
+    }
+
+    /// Applies [`ChunkedSnapshot::find_chunks`] to the stored snapshot.
+    pub(crate) async fn read_chunks(&self, digests: Vec<Digest>) -> Result<Option<Vec<Bytes>>, Error> {
+        self.access_files("read the snapshot for a peer", move |files| {
+            Ok(files.load_snapshot()?.and_then(|snapshot| snapshot.find_chunks(&digests)))
+        })
+        .await
     }
 }

@@ -7,6 +7,7 @@ use qpost_protocol::keys::{NetworkId, Signature, VerifyingKey};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use crate::chunks::SnapshotIndex;
 use crate::{Config, MAX_BLOCK_BYTES};
 
 /// The length of the largest message other than the reply to a request.
@@ -30,6 +31,10 @@ pub enum Message {
     Request { height: u64, summaries: Vec<RoundSummary> },
     /// The sender's applied height, and its answer to a `Request`.
     Reply { height: u64, content: Content },
+    /// Asks for chunks of the receiver's [`Content::Index`].
+    ChunkRequest(Vec<Digest>),
+    /// Those chunks, or `None` if the sender has replaced that snapshot.
+    Chunks(Option<Vec<Bytes>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +47,8 @@ pub enum Content {
     Snapshot(Bytes),
     /// Messages of the height that both servers are deciding.
     Difference(Difference),
+    /// In place of a large `Snapshot`.
+    Index(SnapshotIndex),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

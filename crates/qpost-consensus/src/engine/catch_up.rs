@@ -6,10 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use qpost_protocol::certificate::VoteKind;
 use qpost_protocol::codec::{encode, hash_value};
-use qpost_protocol::{ServerId, ServerSet};
+use qpost_protocol::{Digest, ServerId, ServerSet};
+use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::Engine;
+use crate::chunks::SnapshotIndex;
+use crate::download::SnapshotDownload;
 use crate::fetcher::{DownloadPacer, RetryTimer};
 use crate::wire::{Content, Decision, Message, RoundSummary};
 use crate::{Application, Error, Timeouts, Verdict};
@@ -32,8 +35,9 @@ pub struct FetchTimers {
     lock: RetryTimer,
     /// Any request can be answered with a snapshot, so this limits all of them while one arrives.
     download: DownloadPacer,
-    /// The peers that were sent a request at this height.
+    /// The peers that were sent a request at this height, except as further sources of `snapshot`.
     requested_peers: ServerSet,
+    snapshot: SnapshotDownload,
 }
 
 impl FetchTimers {
@@ -46,6 +50,7 @@ impl FetchTimers {
             lock: create_timer(),
             download: DownloadPacer::new(8 * timeouts.vote),
             requested_peers: ServerSet::default(),
+            snapshot: SnapshotDownload::new(8 * timeouts.vote),
         }
     }
 
@@ -81,6 +86,7 @@ impl<A: Application> Engine<A> {
         ] {
             if is_due {
                 self.send_request(&sources);
+                self.request_chunks();
             }
         }
     }
@@ -98,6 +104,7 @@ impl<A: Application> Engine<A> {
     /// Asks one of `candidates` for all that this server lacks.
     pub(super) fn send_request(&mut self, candidates: &ServerSet) {
         let (timers, senders) = (&mut self.instance.fetch_timers, self.mesh.get_large_frame_senders());
+        let senders = senders.union(&timers.snapshot.get_targets().intersection(&self.connected));
         if !timers.download.try_start_download(!senders.intersection(&timers.requested_peers).is_empty()) {
             return;
         }
@@ -106,11 +113,68 @@ impl<A: Application> Engine<A> {
             .intersection(&self.get_connected_peers())
             .difference(&self.instance.faulty_peers);
         if let Some(peer) = self.fetcher.select_peer(&candidates, &mut self.rng) {
-            let summaries = self.instance.pool.summarize_rounds();
             self.instance.fetch_timers.requested_peers.insert(peer);
             self.mesh.permit_large_frame(peer, self.config.topic);
-            self.send_message(peer, &Message::Request { height: self.get_height(), summaries });
+            self.request_successors(peer);
         }
+    }
+
+    fn request_successors(&mut self, peer: ServerId) {
+        let summaries = self.instance.pool.summarize_rounds();
+        self.fetcher.await_reply(peer);
+        self.send_message(peer, &Message::Request { height: self.get_height(), summaries });
+    }
+
+    fn request_chunks(&mut self) {
+        for (peer, digests) in self.instance.fetch_timers.snapshot.list_requests(&self.connected) {
+            self.send_message(peer, &Message::ChunkRequest(digests));
+        }
+    }
+
+    /// Records the `index` of `from`, and asks further peers that are ahead for theirs.
+    async fn receive_index(&mut self, from: ServerId, index: SnapshotIndex) -> Result<(), Error> {
+        let FetchTimers { snapshot, requested_peers, .. } = &mut self.instance.fetch_timers;
+        snapshot.record_index(from, index, requested_peers.contains(from));
+        let helper_count = snapshot.count_free_helpers(&self.connected);
+        let candidates = self.peers.get_ahead().intersection(&self.connected).difference(&snapshot.get_sources());
+        for helper in candidates.difference(requested_peers).iter().sample(&mut self.rng, helper_count) {
+            self.instance.fetch_timers.snapshot.add_source(helper);
+            self.request_successors(helper);
+        }
+        self.continue_download().await
+    }
+
+    /// Installs a complete snapshot, and otherwise requests further chunks.
+    async fn continue_download(&mut self) -> Result<(), Error> {
+        while let Some((target, snapshot)) = self.instance.fetch_timers.snapshot.take_snapshot() {
+            self.import_snapshot(target, snapshot).await?;
+        }
+        self.request_chunks();
+        Ok(())
+    }
+
+    pub(super) async fn receive_chunks(&mut self, from: ServerId, chunks: Option<Vec<Bytes>>) -> Result<(), Error> {
+        let snapshot = &mut self.instance.fetch_timers.snapshot;
+        match chunks {
+            Some(chunks) if snapshot.record_chunks(from, &chunks) => self.continue_download().await?,
+            None if snapshot.get_sources().contains(from) => self.request_successors(from),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) async fn answer_chunk_request(&mut self, from: ServerId, digests: Vec<Digest>) -> Result<(), Error> {
+        if self.peers.is_reply_allowed(from) {
+            let chunks = self.store.read_chunks(digests).await?;
+            self.send_reply(from, &Message::Chunks(chunks));
+        }
+        Ok(())
+    }
+
+    fn send_reply(&mut self, to: ServerId, message: &Message) {
+        let payload = encode(message);
+        self.peers.charge_reply(to, payload.len());
+        self.mesh.send_bulk(to, self.config.topic, payload.into());
     }
 
     pub(super) async fn answer_request(
@@ -129,9 +193,7 @@ impl<A: Application> Engine<A> {
             std::cmp::Ordering::Equal => Content::Difference(self.instance.pool.compute_difference(summaries)),
             std::cmp::Ordering::Greater => Content::Empty,
         };
-        let payload = encode(&Message::Reply { height, content });
-        self.peers.charge_reply(from, payload.len());
-        self.mesh.send_bulk(from, self.config.topic, payload.into());
+        self.send_reply(from, &Message::Reply { height, content });
         Ok(())
     }
 
@@ -145,6 +207,7 @@ impl<A: Application> Engine<A> {
             Content::Empty => {}
             Content::Decisions(decisions) => self.import_decisions(from, decisions).await?,
             Content::Snapshot(snapshot) => self.import_snapshot(from, snapshot).await?,
+            Content::Index(index) => self.receive_index(from, index).await?,
             Content::Difference(difference) => {
                 let result = self.instance.pool.merge_difference(&difference, &mut self.application);
                 self.record_verification(from, result);

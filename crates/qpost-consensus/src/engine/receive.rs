@@ -25,6 +25,8 @@ impl<A: Application> Engine<A> {
             Ok(Message::Report { height, last_vote }) => self.receive_report(from, height, last_vote).await?,
             Ok(Message::Request { height, summaries }) => self.answer_request(from, height, &summaries).await?,
             Ok(Message::Reply { height, content }) => self.receive_reply(from, height, content).await?,
+            Ok(Message::ChunkRequest(digests)) => self.answer_chunk_request(from, digests).await?,
+            Ok(Message::Chunks(chunks)) => self.receive_chunks(from, chunks).await?,
             Err(error) => tracing::debug!(peer = %from, %error, "peer sent a malformed consensus message"),
         }
         Ok(())

@@ -212,7 +212,10 @@ impl Application for Chain {
     }
 
     fn export_snapshot(&self) -> Vec<u8> {
-        encode(&(&self.state, bytes::Bytes::from(vec![0; self.world.lock().snapshot_padding_bytes])))
+        // Equal chunks would be downloaded only once.
+        let mut padding = vec![0; self.world.lock().snapshot_padding_bytes];
+        blake3::Hasher::new().finalize_xof().fill(&mut padding);
+        encode(&(&self.state, bytes::Bytes::from(padding)))
     }
 
     /// The world's record stands in for the signatures of a real snapshot.

@@ -117,7 +117,6 @@ fn snapshot_that_takes_many_retry_intervals_is_installed() {
 
 /// The rounds leave each peer an eighth of its 4 Mbit/s. Together they could fill the link of the returning server, which takes 5 s.
 #[test]
-#[should_panic(expected = "H439")]
 fn snapshot_from_peers_with_full_links_takes_at_most_four_times_its_transfer() {
     let mut cluster = Cluster::new(0, 10);
     cluster.update_world(|world| world.snapshot_padding_bytes = 2 << 20);
