@@ -11,5 +11,5 @@ still the one that the process has read.
 
 **Cost.** None.
 
-**Tests.** `wipe_of_a_running_client_succeeds_during_the_hash_of_a_new_passphrase`,
+**Tests.** `wipe_of_a_running_client_succeeds_during_a_backup`, `wipe_of_a_running_client_succeeds_during_the_hash_of_a_new_passphrase`,
 `backup_that_waits_for_the_store_releases_its_keys_at_a_lock` and `passphrase_change_does_not_write_an_identity_that_a_wipe_has_overwritten`.

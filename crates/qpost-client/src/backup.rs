@@ -6,12 +6,12 @@ use qpost_keystore::{IDENTITY_FILE, Identity, KeyRing, KeystoreError, Passphrase
 use qpost_messaging::conversation::{BackupKey, BackupSecret};
 use qpost_messaging::create_dummy_body;
 use qpost_protocol::ClientId;
-use qpost_protocol::codec::{DecodeError, decode, decode_record, encode, encode_record};
+use qpost_protocol::codec::{CHECKSUM_BYTES, DecodeError, decode, decode_record, encode, encode_record};
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::Secret;
 use qpost_rounds::Rounds;
 use qpost_rounds::public_files::PUBLIC_FILES;
-use qpost_runtime::Environment;
+use qpost_runtime::{DISK_PAGE_BYTES, Environment};
 use qpost_store::{DATABASE_FILE, KEY_FILE};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,7 @@ fn derive_file_key(identity: &Identity) -> KeyRing {
 }
 
 impl Backup {
+    /// Also accepts a file of which only some of the [`list_replacement_writes`] have happened.
     fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let backup =
             match bytes.first() {
@@ -103,7 +104,15 @@ impl Backup {
                     .map(|(identity, ciphertext)| Self { identity, ciphertext, key: None }),
                 _ => decode_record(BACKUP_VERSION, bytes),
             };
-        backup.map_err(ClientError::DamagedBackup)
+        let decode_appended = || {
+            let (bytes, offset) = bytes.split_last_chunk()?;
+            decode_record(BACKUP_VERSION, bytes.get(usize::try_from(u64::from_le_bytes(*offset)).ok()?..)?).ok()
+        };
+        let decode_first = || {
+            let (_, rest): ((u8, Self), _) = postcard::take_from_bytes(bytes).ok()?;
+            decode_record(BACKUP_VERSION, bytes.get(..bytes.len() - rest.len() + CHECKSUM_BYTES)?).ok()
+        };
+        backup.or_else(|error| decode_appended().or_else(decode_first).ok_or(error)).map_err(ClientError::DamagedBackup)
     }
 
     fn decrypt_content(
@@ -133,6 +142,13 @@ pub fn replace_backup_snapshot(bytes: &[u8], snapshot: &[u8]) -> Result<Option<V
     let (old, new) = (Backup::from_bytes(bytes)?, Backup::from_bytes(snapshot)?);
     let has_same_identity = Zeroizing::new(encode(&old.identity)) == Zeroizing::new(encode(&new.identity));
     Ok(has_same_identity.then(|| encode_record(BACKUP_VERSION, &Backup { key: old.key, ..new })))
+}
+
+/// Returns the offset and the content of the writes that replace a backup of `old_length` bytes with `new_bytes`, without a second
+/// file. The caller syncs after each, and then truncates the file to `new_bytes`. It is one of both backups at any time.
+pub fn list_replacement_writes(old_length: usize, new_bytes: &[u8]) -> [(u64, Vec<u8>); 2] {
+    let offset = old_length.max(new_bytes.len()).next_multiple_of(DISK_PAGE_BYTES) as u64;
+    [(offset, [new_bytes, &offset.to_le_bytes()].concat()), (0, new_bytes.to_vec())]
 }
 
 /// Returns a backup of one snapshot of the store. It does not block the round loop.

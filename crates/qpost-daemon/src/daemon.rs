@@ -29,7 +29,7 @@ use crate::http::serve_connections;
 use crate::lease::{LeasedIdentity, RELEASE_TIMEOUT};
 use crate::lock::DeviceLock;
 use crate::start_requests::wait_for_stop_request;
-use crate::wipe::{check_daemon_directory, erase_directory};
+use crate::wipe::{DaemonDirectory, erase_directory};
 use crate::{
     API_FILE, ApiEndpoint, DAEMON_LOCK_FILE, STORE_LOCK_FILE, add_path, is_acquired, open_environment,
     open_private_file,
@@ -94,6 +94,7 @@ pub async fn run_daemon(
     identity.refuse_changed_file(&environment)?;
     let lock = DeviceLock::new(directory, environment.clock.clone(), Identity::is_encrypted(&environment)?);
     let _daemon_lock = acquire_daemon_lock(directory).await?;
+    let daemon_directory = Arc::new(DaemonDirectory::open(directory)?);
     // The client can be locked while it waits below. Whoever then replaced the epoch would choose its key holders.
     let read_file = |&name| Some((name, environment.disk.read_file(name).ok()?));
     let downloaded_files = Vec::from_iter(DOWNLOADED_FILES.iter().filter_map(read_file));
@@ -149,7 +150,7 @@ pub async fn run_daemon(
     tracing::info!(address = %endpoint.address, "serving the local API");
     lock.load_idle_seconds(&client).await?;
     let (exit_sender, mut exit_request) = watch::channel(None);
-    let control = DaemonControl { directory: directory.to_owned(), exit_request: exit_sender };
+    let control = DaemonControl { directory: daemon_directory, exit_request: exit_sender };
     let router = create_router(client.clone(), endpoint.clone(), lock.clone(), control.clone());
     let (stop_sender, server_thread) = spawn_api_server(thread::Builder::new(), listener, router).await?;
 
@@ -182,14 +183,16 @@ pub async fn run_daemon(
         .run_blocking(move || server_thread.join())
         .await
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    if *control.exit_request.borrow() != Some(ExitRequest::Wipe) {
+    let request = *control.exit_request.borrow();
+    if request < Some(ExitRequest::Wipe) {
         return result;
     }
     // Closing the store writes to it. An error of the rounds can come from the erased keys.
     drop(client);
-    let directory_result = check_daemon_directory(directory);
-    let report = erase_directory(directory, Instant::now() + RELEASE_TIMEOUT);
-    directory_result?;
+    let report = match control.directory.verify_path() {
+        Err(_) if request == Some(ExitRequest::WipeByCommand) => return Ok(()),
+        result => erase_directory(result?, Instant::now() + RELEASE_TIMEOUT),
+    };
     report.check_completion()?;
     if report.is_still_open { Err(DaemonError::UnreachableDaemon(io::ErrorKind::TimedOut.into())) } else { Ok(()) }
 }

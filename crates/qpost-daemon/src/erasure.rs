@@ -1,6 +1,5 @@
 //! The routes that erase single messages or a whole client, and the methods of [`LocalClient`] that use them.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
@@ -18,19 +17,21 @@ use crate::command::{Command, Output, SendResponse, execute_command};
 use crate::error::Result;
 use crate::files::format_route;
 use crate::lock::DeviceLock;
-use crate::wipe::{check_daemon_directory, overwrite_keys};
+use crate::wipe::DaemonDirectory;
 
 /// What a request has asked the daemon to do. A wipe replaces a stop.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExitRequest {
     Stop,
     Wipe,
+    /// The requester erases the directory too, under its current path, and reports the result.
+    WipeByCommand,
 }
 
 /// Lets a route end its daemon.
 #[derive(Clone)]
 pub struct DaemonControl {
-    pub directory: PathBuf,
+    pub directory: Arc<DaemonDirectory>,
     pub exit_request: watch::Sender<Option<ExitRequest>>,
 }
 
@@ -106,12 +107,19 @@ async fn stop_daemon(
     Json(())
 }
 
+#[derive(Deserialize)]
+struct WipeQuery {
+    #[serde(default)]
+    by_command: bool,
+}
+
 async fn wipe_daemon(
     Extension(control): Extension<DaemonControl>,
     Extension(lock): Extension<Arc<DeviceLock>>,
+    Query(WipeQuery { by_command }): Query<WipeQuery>,
 ) -> Result<Json<()>> {
-    request_exit(&control, &lock, ExitRequest::Wipe);
-    Ok(Json(overwrite_keys(&control.directory).and(check_daemon_directory(&control.directory))?))
+    request_exit(&control, &lock, if by_command { ExitRequest::WipeByCommand } else { ExitRequest::Wipe });
+    Ok(Json(control.directory.overwrite_keys()?))
 }
 
 impl LocalClient {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use qpost_client::file_names::{DOWNLOADED_FILES, IDENTITY_LOCK_FILE, KEY_FILES, list_client_files};
 use qpost_client::{IDENTITY_FILE, Identity, KeystoreError};
 use qpost_runtime::{DISK_PAGE_BYTES, DirectoryDisk, platform};
+use same_file::Handle;
 
 use crate::error::{DaemonError, Result};
 use crate::lease::{LEASE_FILE, exclude_leases};
@@ -168,15 +169,35 @@ fn list_failed_overwrites(directory: &Path) -> Vec<(String, io::Error)> {
     names.filter_map(|name| overwrite_file(&directory.join(&name)).err().map(|error| (name, error))).collect()
 }
 
-/// Fails if the path `directory` no longer leads to the files of the calling daemon, whose absence then proves no erasure.
-pub(crate) fn check_daemon_directory(directory: &Path) -> io::Result<()> {
-    if directory.join(IDENTITY_FILE).symlink_metadata().is_ok() || is_file_locked(&directory.join(DAEMON_LOCK_FILE)) {
-        return Ok(());
+/// The directory in which a daemon has started. It can be renamed or unmounted, and another client can then take its path.
+pub struct DaemonDirectory {
+    path: PathBuf,
+    handle: Handle,
+}
+
+impl DaemonDirectory {
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { path: path.to_owned(), handle: Handle::from_path(path).map_err(|error| add_path(error, path))? })
     }
-    Err(io::Error::other(format!(
-        "the keys are not erased, because the client's directory is no longer at {}; run `qpost client wipe` on its current path",
-        directory.display()
-    )))
+
+    /// Returns the path if it still leads to the daemon's files. Otherwise their absence proves no erasure.
+    pub(crate) fn verify_path(&self) -> io::Result<&Path> {
+        let has_files = self.path.join(IDENTITY_FILE).symlink_metadata().is_ok()
+            || is_file_locked(&self.path.join(DAEMON_LOCK_FILE));
+        if has_files && Handle::from_path(&self.path).is_ok_and(|handle| handle == self.handle) {
+            return Ok(&self.path);
+        }
+        Err(io::Error::other(format!(
+            "the keys are not erased, because the client's directory is no longer at {}; run `qpost client wipe` on its current path",
+            self.path.display()
+        )))
+    }
+
+    /// Makes the client's files unreadable within milliseconds, also while the daemon runs.
+    pub(crate) fn overwrite_keys(&self) -> io::Result<()> {
+        let failure = list_failed_overwrites(self.verify_path()?).into_iter().next();
+        failure.map_or(Ok(()), |(name, error)| Err(add_path(error, &self.path.join(name))))
+    }
 }
 
 /// Returns whether `is_locked` has become false before `deadline`.
@@ -198,12 +219,6 @@ fn wait_for_identity_writer(directory: &Path) -> Result<(), String> {
         true => Ok(()),
         false => Err(format!("a process that holds {IDENTITY_LOCK_FILE} can write {IDENTITY_FILE} again; kill it")),
     }
-}
-
-/// Makes the client's files unreadable within milliseconds, also while a daemon runs.
-pub(crate) fn overwrite_keys(directory: &Path) -> io::Result<()> {
-    let failure = list_failed_overwrites(directory).into_iter().next();
-    failure.map_or(Ok(()), |(name, error)| Err(add_path(error, &directory.join(name))))
 }
 
 /// Erases the temporary copies of `original_names` in `directory`, and describes each failure.
@@ -276,7 +291,8 @@ pub fn wipe_client(directory: &Path) -> Result<WipeReport> {
     let open_files =
         Vec::from_iter(names.filter_map(|name| Some((name, open_regular_file(&directory.join(name)).ok()??))));
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT).control_processes::<()>("wipe", StartRequest::Stop);
+    let _ = LocalClient::with_timeout(directory, EXIT_TIMEOUT)
+        .control_processes::<()>("wipe?by_command=true", StartRequest::Stop);
     let is_open = || [DAEMON_LOCK_FILE, STORE_LOCK_FILE].iter().any(|name| is_file_locked(&directory.join(name)));
     let is_still_open = !wait_for_unlock(deadline, is_open);
     // The daemon has removed these.

@@ -1,13 +1,13 @@
 //! The subcommands of `qpost client` that write or read a backup.
 
-use std::fs;
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use qpost_client::{
     BackupStatus, ClientError, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id,
-    is_backup_encrypted, refuse_existing_client, replace_backup_snapshot, restore_backup,
+    is_backup_encrypted, list_replacement_writes, refuse_existing_client, replace_backup_snapshot, restore_backup,
 };
 use qpost_daemon::{DaemonError, KeyLease, LocalClient};
 use qpost_runtime::Environment;
@@ -35,16 +35,15 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     let has_exposing_secret = client.get_status().is_ok_and(|status| status.backups.is_secret_erasure_due);
     let mut bytes = client.create_backup_with_passphrase(passphrase)?;
     let key_id = find_backup_key_id(&bytes)?;
-    if let Err(error) = create_durable_file(path, &bytes) {
+    let file = create_durable_file(path, &bytes)
         // A key that remains is unconfirmed, and displaces no confirmed one.
-        let _ = key_id.map(|id| client.withdraw_backup(id));
-        return Err(error).with_context(|| format!("cannot write {}", path.display()));
-    }
+        .inspect_err(|_| _ = key_id.map(|id| client.withdraw_backup(id)))
+        .with_context(|| format!("cannot write {}", path.display()))?;
     let protection = match is_encrypted {
         true => "Restoring it needs the current passphrase.",
         false => "The client has no passphrase, so whoever has this file can read everything.",
     };
-    let confirmation = key_id.map(|id| confirm_backup(&client, id, path, &mut bytes));
+    let confirmation = key_id.map(|id| confirm_backup(&client, id, &file, &mut bytes));
     print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))?;
     if has_exposing_secret && key_id.is_some() {
         print_remark(DUE_ERASURE_WARNING);
@@ -62,9 +61,9 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Confirms the key `id` of the file at `path`, which has `bytes`. If only that makes a running client announce the key, the file
+/// Confirms the key `id` of `file`, which has `bytes`. If only that makes a running client announce the key, the file
 /// gets a later snapshot: the ratchet keys that were sent in between are neither in the first one, nor announced with the key.
-fn confirm_backup(client: &LocalClient, id: u32, path: &Path, bytes: &mut Vec<u8>) -> Result<()> {
+fn confirm_backup(client: &LocalClient, id: u32, mut file: &File, bytes: &mut Vec<u8>) -> Result<()> {
     let is_complete = client
         .get_status()
         .is_ok_and(|status| status.network.is_none() || status.backups.keys.iter().any(|key| key.id == id));
@@ -74,11 +73,11 @@ fn confirm_backup(client: &LocalClient, id: u32, path: &Path, bytes: &mut Vec<u8
     }
     let new_bytes =
         replace_backup_snapshot(bytes, &client.create_snapshot()?)?.context("the passphrase has changed")?;
-    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
-    file.write_all(&new_bytes).and_then(|()| file.as_file().sync_all())?;
-    file.persist(path)?;
+    for (offset, content) in list_replacement_writes(bytes.len(), &new_bytes) {
+        file.seek(SeekFrom::Start(offset)).and_then(|_| file.write_all(&content)).and_then(|()| file.sync_all())?;
+    }
     *bytes = new_bytes;
-    Ok(sync_parent_directory(path)?)
+    Ok(file.set_len(bytes.len() as u64).and_then(|()| file.sync_all())?)
 }
 
 /// The sync of a file does not cover its directory entry.
@@ -87,10 +86,10 @@ fn sync_parent_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Leaves no file if it fails.
-fn create_durable_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+fn create_durable_file(path: &Path, bytes: &[u8]) -> io::Result<File> {
     let mut file = platform::create_private_options().write(true).create_new(true).open(path)?;
     let result = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| sync_parent_directory(path));
-    result.or_else(|error| fs::remove_file(path).and(Err(error)))
+    result.map(|()| file).or_else(|error| fs::remove_file(path).and(Err(error)))
 }
 
 fn read_backup(path: &Path) -> Result<Vec<u8>> {

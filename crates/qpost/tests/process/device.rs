@@ -276,6 +276,47 @@ fn api_wipe_fails_after_the_directory_is_renamed() {
     assert!(!daemon.0.wait().unwrap().success(), "S550: the daemon reports success");
 }
 
+#[test]
+fn wipe_of_a_renamed_client_succeeds_and_spares_another_at_its_earlier_path() {
+    for has_successor in [true, false] {
+        let (directory, other_directory) = (create_stopped_client(), create_stopped_client());
+        let root = directory.path();
+        let mut daemon = start_daemon(root, "client run --dir client --no-proxy");
+        wait_for_api(root);
+        fs::rename(root.join("client"), root.join("renamed")).unwrap();
+        if has_successor {
+            fs::rename(other_directory.path().join("client"), root.join("client")).unwrap();
+        }
+        run_qpost(root, "client wipe --dir renamed --yes");
+        let is_success = daemon.0.wait().unwrap().success();
+        assert_eq!(root.join("client/identity.key").exists(), has_successor, "L727: another client is wiped");
+        assert!(is_success && !root.join("renamed").exists(), "W728: the daemon reports a failure");
+        if has_successor {
+            assert!(run_qpost(root, "inbox --dir client").contains("Stored by release"), "L727");
+        }
+    }
+}
+
+/// Only the third backup of a running client gets a second snapshot.
+#[test]
+fn backup_creates_no_second_file_that_a_kill_could_leave() {
+    let directory = create_stopped_client();
+    let root = directory.path();
+    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    for index in 0..6 {
+        let output_directory = root.join(format!("output{index}"));
+        fs::create_dir(&output_directory).unwrap();
+        let mut backup = start_daemon(root, &format!("client backup --dir client output{index}/backup.bin"));
+        while backup.0.try_wait().unwrap().is_none() {
+            let names = list_names(&output_directory);
+            assert!(names.iter().all(|name| name == "backup.bin"), "S729: {names:?}");
+        }
+        assert!(backup.0.wait().unwrap().success());
+        run_qpost(root, &format!("client restore --dir restored{index} output{index}/backup.bin"));
+    }
+}
+
 /// Runs `lock_arguments` while `client passphrase` waits for the new passphrase, and returns whether the identity changes.
 fn change_passphrase_after_lock(root: &Path, lock_arguments: &str) -> bool {
     let read_identity = || fs::read(root.join("client/identity.key")).expect("the identity is readable");

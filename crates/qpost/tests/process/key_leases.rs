@@ -1,7 +1,8 @@
 //! No process that has the passphrase or the keys outlasts a lock or a wipe.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -216,19 +217,65 @@ fn backup_that_waits_for_the_store_releases_its_keys_at_a_lock() {
     assert_exit(&mut backup, "S647: the command exits");
 }
 
-/// Returns whether the writable memory of `process` has `secret`, or `None` if the test lacks the privilege to read it.
-fn search_memory(process: &KillOnDrop, secret: &[u8]) -> Option<bool> {
-    let memory = File::open(format!("/proc/{}/mem", process.0.id())).ok()?;
-    let mappings = fs::read_to_string(format!("/proc/{}/maps", process.0.id())).ok()?;
-    Some(mappings.lines().filter(|line| line.contains(" rw-p ")).any(|line| {
-        let mut addresses = line.split([' ', '-']).map_while(|text| u64::from_str_radix(text, 16).ok());
-        let (start, end) = addresses.next().zip(addresses.next()).expect("a mapping starts with its range");
-        let mut bytes = vec![0; (end - start) as usize];
-        memory.read_exact_at(&mut bytes, start).is_ok() && bytes.windows(secret.len()).any(|window| window == secret)
-    }))
+/// The command has its keys and waits for the suspended daemon. Its next request finds the API closed and the store locked.
+#[test]
+fn wipe_of_a_running_client_succeeds_during_a_backup() {
+    let directory = copy_stored_directories("0.2.0");
+    let root = directory.path();
+    let daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    let endpoint: serde_json::Value = serde_json::from_slice(&fs::read(root.join("client/api.json")).unwrap()).unwrap();
+    let address: SocketAddr = endpoint["address"].as_str().unwrap().parse().unwrap();
+    send_signal(&daemon, Signal::SIGSTOP);
+    let mut backup = start_daemon(root, "client backup --dir client backup.bin");
+    // The remote address is followed by the state, in which 01 is an established connection.
+    let connection = format!(":{:04X} 01 ", address.port());
+    wait_until("the command waits for the daemon", || {
+        fs::read_to_string("/proc/net/tcp").unwrap().contains(&connection)
+    });
+    send_signal(&backup, Signal::SIGSTOP);
+    send_signal(&daemon, Signal::SIGCONT);
+    let mut wipe = KillOnDrop(create_command(root, WIPE_COMMAND).spawn().unwrap());
+    wait_until("the daemon has closed its API", || TcpStream::connect(address).is_err());
+    send_signal(&backup, Signal::SIGCONT);
+    assert!(wipe.0.wait().unwrap().success() && !root.join("client").exists(), "S647");
+    assert_exit(&mut backup, "the command exits");
 }
 
-/// Only root can read that memory, so the test checks nothing for another user.
+/// The memory of a child process. Any account can read it, because the files are opened before the child protects itself.
+struct ProcessMemory {
+    memory: File,
+    mappings: File,
+}
+
+impl ProcessMemory {
+    /// Starts `command`, whose dynamic loader waits for a pipe in `root` until the files are open.
+    fn spawn_command(command: &mut Command, root: &Path) -> (KillOnDrop, Self) {
+        let path = root.join("preload");
+        run_successfully(Command::new("mkfifo").arg(&path));
+        let process = KillOnDrop(command.env("LD_PRELOAD", &path).spawn().expect("the command starts"));
+        let _pipe = File::options().write(true).open(path).expect("the pipe opens");
+        let open_file =
+            |name| File::open(format!("/proc/{}/{name}", process.0.id())).expect("the child is unprotected");
+        let memory = Self { memory: open_file("mem"), mappings: open_file("maps") };
+        (process, memory)
+    }
+
+    /// Returns whether a writable mapping has `secret`.
+    fn contains_secret(&mut self, secret: &[u8]) -> bool {
+        let mut mappings = String::new();
+        self.mappings.rewind().and_then(|()| self.mappings.read_to_string(&mut mappings)).expect("the process runs");
+        assert!(mappings.contains("[stack]"), "the process has exited");
+        mappings.lines().filter(|line| line.contains(" rw-p ")).any(|line| {
+            let mut addresses = line.split([' ', '-']).map_while(|text| u64::from_str_radix(text, 16).ok());
+            let (start, end) = addresses.next().zip(addresses.next()).expect("a mapping starts with its range");
+            let mut bytes = vec![0; (end - start) as usize];
+            self.memory.read_exact_at(&mut bytes, start).is_ok()
+                && bytes.windows(secret.len()).any(|window| window == secret)
+        })
+    }
+}
+
 #[test]
 fn open_prompt_has_no_copy_of_the_seed_after_a_lock() {
     let directory = copy_stored_directories("0.2.0");
@@ -237,10 +284,9 @@ fn open_prompt_has_no_copy_of_the_seed_after_a_lock() {
     let identity = Identity::unlock(&environment, || Passphrase::new(PASSPHRASE)).unwrap();
     run_successfully(Command::new("mkfifo").arg(root.join("prompt")));
     let mut command = create_unlocked_command(root, "client passphrase --dir client");
-    let change = KillOnDrop(command.env("QPOST_NEW_PASSPHRASE_FILE", "prompt").spawn().unwrap());
+    let (_change, mut memory) = ProcessMemory::spawn_command(command.env("QPOST_NEW_PASSPHRASE_FILE", "prompt"), root);
     let _prompt = File::options().write(true).open(root.join("prompt")).unwrap();
-    let has_seed = || search_memory(&change, identity.seed.0.expose_bytes());
-    assert_ne!(has_seed(), Some(false));
+    assert!(memory.contains_secret(identity.seed.0.expose_bytes()));
     run_qpost(root, LOCK_COMMAND);
-    assert_ne!(has_seed(), Some(true), "S554");
+    assert!(!memory.contains_secret(identity.seed.0.expose_bytes()), "S554");
 }

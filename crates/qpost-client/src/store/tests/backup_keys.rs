@@ -246,6 +246,28 @@ fn key_of_small_order_neither_fails_a_message_nor_gets_its_content_key() {
 }
 
 #[test]
+fn backup_is_restorable_after_each_part_of_its_replacement() {
+    let (alice, bob) = create_answered_pair();
+    let short_bytes = bob.write_backup();
+    bob.queue_message(&alice, &create_random_text(0, 9000));
+    let long_bytes = bob.write_backup();
+    for (old_bytes, new_bytes) in [(&short_bytes, &long_bytes), (&long_bytes, &short_bytes)] {
+        let [old_id, new_id] = [old_bytes, new_bytes].map(|bytes| crate::find_backup_key_id(bytes).unwrap());
+        let (mut file, mut ids) = (old_bytes.clone(), Vec::new());
+        for (offset, content) in crate::list_replacement_writes(old_bytes.len(), new_bytes) {
+            for (start, part) in (offset as usize..).step_by(509).zip(content.chunks(509)) {
+                file.resize(file.len().max(start + part.len()), 0);
+                file[start..][..part.len()].copy_from_slice(part);
+                ids.push(crate::find_backup_key_id(&file).unwrap());
+            }
+            assert_eq!(restore_from_backup(&file, 7).list_states().len() == 1, new_bytes == &short_bytes);
+        }
+        ids.dedup();
+        assert!(ids == [old_id, new_id] && file.starts_with(new_bytes));
+    }
+}
+
+#[test]
 fn failed_backups_displace_no_confirmed_key() {
     let bob = Party::create(1);
     let list_announced_ids = || bob.client.store.get_backup_keys().list_announced_keys().map(|key| Some(key?.id));

@@ -178,7 +178,8 @@ fn describe_failure(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
+/// Its name is not hidden, because a kill leaves it with a part of the decrypted content.
 fn create_temporary_file(path: &Path) -> Result<tempfile::NamedTempFile> {
     let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    tempfile::NamedTempFile::new_in(directory).with_context(|| describe_failure(path))
+    tempfile::NamedTempFile::with_prefix_in("qpost-incomplete-", directory).with_context(|| describe_failure(path))
 }
