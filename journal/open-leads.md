@@ -20,7 +20,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
-- A block may leave `undelivered_message_count` stuck behind a held predecessor.
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
 - With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
   Those that kept the genesis agree with each other, and so regard themselves as caught up. They decide and acknowledge nothing.
@@ -40,8 +39,6 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - An online member whose writers have over three pages in one column may get false notices of loss (one inconclusive run).
 - **Mail**
   - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
-  - Clearing a draft erases no key, so an unlocked device may reveal its text until the conversation's next deletion.
-  - A kill during `confirm_backup` leaves a temporary copy of the backup beside it.
 - **Restarts**
   - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
     (`restart_of_a_selected_minority_keeps_the_rows_from_before_the_split`). By the code, a survivor's rows count only if it has them in the selected part's code.
@@ -58,15 +55,18 @@ A model settled these.
 | An unblocking after a restore took indices from an uncorrected clock. | Already fixed (`unblocking_after_a_restore_takes_no_index_from_an_uncorrected_clock`). |
 | On a full disk, a follower skipped a hidden message. | Already fixed (`follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded`). |
 | `forget-backups` after the store's removal tells no contact. | Real, and [documented](../docs/device.md#what-a-backup-can-read). The client no longer knows its contacts. |
+| Clearing a draft erases no key. | Real: [S721](bugs/S721-cleared-draft.md). |
+| `send --file` without a caption removes a draft's further recipients. | Real: [W722](bugs/S721-cleared-draft.md). |
+| Two forward steps of a clock prolong timers. | Real: [S723](bugs/S723-several-forward-steps.md). |
+| A daemon reports a complete wipe as failed. | Real, and it could wipe another client: [L727](bugs/L727-wipe-of-a-renamed-client.md). |
+| A kill during `confirm_backup` leaves a copy. | Real: [S729](bugs/S729-copy-of-a-backup.md). |
+| A block leaves `undelivered_message_count` stuck behind a held predecessor. | Not reproduced (`block_leaves_no_undelivered_message_behind_a_held_predecessor`). |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
 - **Found by the tests of the later fixes**
   - With 10 servers and a capacity of 2,688, a client reported incomplete rounds, and an online member of a group of 8 writers lacked 2 of 14 texts and got a notice of loss (one run on 3 cores, without a control).
   - After an upgrade from 0.3.0, about 630 waiting cells of a blocked flooder delayed other mail by about 100 rounds (one run).
   - A saved group text that is deleted and stranded is said to arrive, but is reported missing, and then follows its successor (two runs).
-  - `send --file` without a caption removes the further recipients of a draft without a text (one run).
   - An owner that is restored from 0.4.0 tells no member that was added after its backup of its removal.
-  - Two forward steps of a clock prolong the timers that started between them.
-  - After a complete wipe of a suspended or renamed client, the daemon said that the keys are not erased (one run).
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
 
 ## Settled leads on restarts

@@ -17,5 +17,12 @@ a client that restarts across the change still waits for the reply.
 
 **Fix of W442.** The stranded submission arrives without its sender once the key holders return
 (`stranded_text_arrives_without_its_sender_once_the_key_holders_return`). Its message therefore stays `saved` during that resend, also if the resend is
-refused. `stranded_text_keeps_the_state_saved` failed before. A client that restarts across the change, and a file's chunks, still show `resending`,
-because a confirmation does not distinguish a stranded submission from a rejected or voided one.
+refused. `stranded_text_keeps_the_state_saved` failed before.
+
+A client that restarted across the change still showed `resending`, because it had forgotten the previous epoch. It now stores the key holders of each
+unresolved cell, and compares them with the current ones when a confirmation reports that cell as lost
+(`stranded_text_keeps_the_state_saved_across_a_restart_of_its_client`). A file's chunks have a state for such a repetition
+(`stranded_file_stays_saved_during_its_repetition_unless_that_is_lost`).
+
+**Cost of that.** About 1 KB is stored per unresolved cell with 500 servers. A cell that was rejected, and whose key holders have also left, stays `saved`
+during its resend. A confirmation does not distinguish the two.

@@ -7,6 +7,13 @@ some parts of the second copy when it deletes the first. Those stay on its devic
 
 **Cause.** The copy has a new identifier, and only the complete message states the original one.
 
-**Open.** `deletion_erases_the_parts_of_an_incomplete_released_duplicate` is expected to fail. A full cell has 1 spare byte, so a part cannot state
-the identifier. Discarding all incomplete messages at a deletion would lose others. A sealing that reveals nothing until it is complete would
-fix it, and was not built.
+**Fix.** Each part of a released message states its original identifier, and is 8 bytes shorter for that. The earlier argument, that a full cell has
+only 1 spare byte, took the length of a chunk for fixed. A recipient stores no chunk of a message whose original it has shown, and showing one removes
+the chunks of its duplicates. A duplicate still takes its turn and gets its receipt. The model's exemption is removed.
+
+**Elsewhere.** Groups use the same rule. A ratchet snapshot kept the key of a part of a deleted text's duplicate until that was complete. It no longer does.
+
+**Tests.** `deletion_erases_the_parts_of_an_incomplete_released_duplicate`, `no_part_of_a_released_duplicate_is_stored_once_its_original_is_shown`,
+`no_snapshot_decrypts_a_part_of_the_released_duplicate_of_a_deleted_text`.
+
+**Cost.** 8 bytes per part of a released message.

@@ -5,7 +5,7 @@ A model that had not written these changes compared each with 0.4.0.
 | check | verdict | what it catches |
 |---|---|---|
 | Model: held texts skipped the checks of order and of the missing count | Too wide, and restored. Each identifier of a text now has a rank in the send order. Only a text that is held now, or was fetched under an earlier identifier, is treated like a cancelled one. | A hold that keeps the headers, in seeds 42 and 48 of the new scenarios with moves |
-| Model: `DeletedTextIsErased` excused the parts of any text with two identifiers | It hid [S621](S621-incomplete-duplicate.md), which now has a failing test. Only the parts under the later identifier are excused. | No seed in CI had an incomplete original. `released_message_erases_the_parts_of_its_incomplete_original` fails if its parts stay. |
+| Model: `DeletedTextIsErased` excused the parts of any text with two identifiers | It hid [S621](S621-incomplete-duplicate.md). Its fix has removed the exemption. | No seed in CI had an incomplete original. `released_message_erases_the_parts_of_its_incomplete_original` fails if its parts stay. |
 | Model: `PromptRequest` excuses a cell that the earlier ratchet decrypts | Correct. The invariant concerns a ratchet that lacks the key. | The removal of `RequestSessionDespiteSecret` |
 | Model: a file may be `expired` after any deletion | Too wide. It must have been incomplete then. The old check required `read` for such a file, which was W458. | A refusal of a complete file, in seed 18 |
 | Model: `KeepUndecryptableCell` had a written scenario instead of a seed | The seed is restored, and the scenario stays. | The removal of that rule |
@@ -27,7 +27,7 @@ Another model reviewed each correction.
 | 211597 | A probe's backup inherited a restored secret, which is no planted key. |
 | 340697 | After a deletion, a successor waits with its old header until the new one arrives. |
 | 340729 | A move causes a resend. |
-| 231014, 331417 | A moved client's cell from before a hold or a release can arrive out of order, without a gap. A move counts as a restore, for which the order has that exception. |
+| 231014, 331417 | A moved client's cell from before a hold or a release can arrive out of order, without a gap. That was a bug, [W720](W720-release-before-an-overtaking-text.md), and is no longer accepted. |
 
 ## Limits that were written after 0.4.0
 

@@ -127,6 +127,7 @@ impl Client {
                     if stored_draft != expected_draft && !is_absent {
                         return Err(ClientError::DraftChanged);
                     }
+                    records.remove_unused_draft_recipients(recipients[0].id)?;
                 }
                 if !allows_longer_lifetime {
                     records.check_copy_lifetimes(None, &recipients)?;

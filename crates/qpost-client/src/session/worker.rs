@@ -28,7 +28,8 @@ use crate::error::Result;
 use crate::groups::is_group_id;
 use crate::polling::{MailboxReading, Poll, has_block_tail};
 use crate::store::{
-    ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, Transaction, USAGE,
+    ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, SubmissionEpoch,
+    Transaction, USAGE,
 };
 
 /// The polls of one fetch, by column. It stays empty if they miss the deadline, and the fetch then has only dummies.
@@ -146,6 +147,10 @@ impl Worker {
                 let mailbox = self.get_mailbox(id);
                 mailbox.taken_round = mail.is_some().then_some(id.round);
                 mailbox.pending.cell_ids.extend(mail.is_some().then_some((id.round, cell_id)));
+                mailbox
+                    .pending
+                    .epochs
+                    .extend(mail.is_some().then(|| (id.round, SubmissionEpoch::from_epoch(&view.epoch))));
                 self.store_submissions(records)?;
                 // A reply that changes the unread cells stores the backlog itself.
                 if id.client == self.secret.get_id() {
@@ -396,6 +401,7 @@ impl Worker {
         let pending = &mut self.get_mailbox(id).pending;
         pending.unresolved.remove(&id.round);
         pending.cell_ids.remove(&id.round);
+        pending.epochs.remove(&id.round);
         Ok(())
     }
 
@@ -438,10 +444,7 @@ impl Worker {
         let unresolved = pending.unresolved.iter().filter(|(round, _)| (first_round..id.round).contains(round));
         let stranded = unresolved.filter(|(_, payload)| payload.as_ref().is_some_and(is_original));
         let ids = Vec::from_iter(stranded.map(|(&round, _)| SubmissionId { round, ..id }));
-        ids.into_iter().try_for_each(|id| {
-            self.repeat_saved_parts(records, id, true)?;
-            self.record_lost_submission(records, id)
-        })
+        ids.into_iter().try_for_each(|stranded_id| self.record_lost_submission(records, stranded_id, view, id.round))
     }
 
     /// Calls [`Transaction::repeat_saved_parts`] for the unresolved submission `id`, whose failure then changes no state of a text.
@@ -452,7 +455,21 @@ impl Worker {
 
     /// Resends the cell of `id`, and keeps it for [`Self::apply_late_deliveries`] if it has parts for one contact. A message to
     /// a group has no receipt, which would reveal that a member has missed a late cell.
-    fn record_lost_submission(&mut self, records: &mut Transaction, id: SubmissionId) -> Result<()> {
+    ///
+    /// Its messages stay saved if it still waits in `round` for key holders that `view` lacks.
+    fn record_lost_submission(
+        &mut self,
+        records: &mut Transaction,
+        id: SubmissionId,
+        view: &View,
+        round: Round,
+    ) -> Result<()> {
+        let epoch = self.get_mailbox(id).pending.epochs.get(&id.round);
+        if epoch.is_some_and(|epoch| epoch.is_stranded_in(&view.epoch))
+            && round.saturating_sub(id.round) < view.get_parameters().retention_rounds
+        {
+            self.repeat_saved_parts(records, id, true)?;
+        }
         let pending = &mut self.get_mailbox(id).pending;
         if let (Some(Some(payload)), Some(&cell_id)) =
             (pending.unresolved.get(&id.round), pending.cell_ids.get(&id.round))
@@ -523,7 +540,7 @@ impl Worker {
                 Outcome::Delivered => {
                     self.resolve_submission(records, id, CellOutcome::Delivered { row_count: format.version })?
                 }
-                Outcome::Lost => self.record_lost_submission(records, id)?,
+                Outcome::Lost => self.record_lost_submission(records, id, view, fetch_id.round)?,
             }
         }
         Ok(())

@@ -71,7 +71,7 @@ impl Transaction<'_> {
     ) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         for recipient in recipients {
-            let (peer, is_draft) = (recipient.id, self.get_draft(recipient.id)? == text);
+            let (peer, is_draft) = (recipient.id, !text.is_empty() && self.get_draft(recipient.id)? == text);
             ids.push(self.queue_message_with_file(recipient, text.to_owned(), content, file)?);
             if is_draft {
                 self.remove_unused_draft_recipients(peer)?;

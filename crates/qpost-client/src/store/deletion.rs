@@ -13,7 +13,7 @@ use super::held_messages::ORIGINAL_IDS;
 use super::ratchets::RATCHET_SNAPSHOTS;
 use super::task_index::Peer;
 use super::timeline::{MessageReference, TimelineEntry};
-use super::{DRAFTS, HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
+use super::{HISTORY, INBOX, Key, OUTBOX_TEXTS, TIMELINE, Table, Transaction};
 use crate::error::{ClientError, Result};
 
 /// By peer: the highest identifier of its messages at the latest deletion, or 0.
@@ -24,7 +24,7 @@ impl Transaction<'_> {
     pub fn delete_conversation(&mut self, peer: ClientId, end_position: u64) -> Result<u64> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
-        self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
+        self.erase_draft_text(peer)?;
         self.delete_entries(peer, &entries, true)?;
         if self.has_exposed_entry(peer, &entries)?.unwrap_or(true) && is_rule_enabled!(EraseSecretAtDeletion) {
             self.schedule_secret_erasure()?;
@@ -112,8 +112,14 @@ impl Transaction<'_> {
                 }
             }
         }
-        peer.conversation.outgoing.handle_deletion(is_deleted);
-        if !self.keeps_deleted_messages(peer) && !crate::is_group_id(peer.contact.id) {
+        let messages = peer.conversation.outgoing.list_progress();
+        peer.conversation.outgoing.handle_deletion(&is_deleted);
+        if self.keeps_deleted_messages(peer) {
+            for message in messages.iter().filter(|message| peer.conversation.outgoing.contains_message(message.id)) {
+                let outbox_id = message.outbox_id.filter(|&id| is_deleted(id));
+                outbox_id.map_or(Ok(()), |id| self.ensure_sealed_message(&peer.contact, message.id, id))?;
+            }
+        } else if !crate::is_group_id(peer.contact.id) {
             peer.conversation.outgoing.abandon_deleted_messages();
         }
         Ok(())
@@ -152,7 +158,7 @@ impl Transaction<'_> {
             None if self.list_last_entries(peer, 0..1, 1)?.is_empty() => u64::MAX,
             None => return Ok(false),
         };
-        for id in payload.iter_part_ids().map(|id| id.0).filter(|&id| id <= highest_id) {
+        for id in payload.iter_part_and_original_ids().map(|id| id.0).filter(|&id| id <= highest_id) {
             if self.get(HISTORY, (peer.0.into(), id, 0))?.is_some() {
                 return Ok(true);
             }
@@ -212,9 +218,9 @@ impl Transaction<'_> {
         }
     }
 
-    /// Erases the text key of `peer`, and keeps its remaining messages, files, chunks, sealed messages and draft under the next.
+    /// Erases the text key of `peer`, and keeps its remaining messages, files, chunks and sealed messages under the next.
     pub(super) fn rotate_text_key(&mut self, peer: ClientId) -> Result<()> {
-        let (peer_key, encapsulated_keys) = (u64::from(peer.0), self.load_encapsulated_keys(peer)?);
+        let encapsulated_keys = self.load_encapsulated_keys(peer)?;
         self.remove_sent_frames(peer, u64::MAX)?;
         self.rotate_key(peer, KeyKind::Text)?;
         self.store_encapsulated_keys(peer, &encapsulated_keys)?;
@@ -227,7 +233,7 @@ impl Transaction<'_> {
                 MessageReference::Outbox(id) => self.reencrypt_text(OUTBOX_TEXTS, (id, 0, 0), peer)?,
             }
         }
-        self.reencrypt_text(DRAFTS, (peer_key, 0, 0), peer)
+        self.migrate_draft_text(peer)
     }
 
     /// The old key stays readable until the commit.

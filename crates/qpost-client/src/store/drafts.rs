@@ -1,7 +1,8 @@
-//! The further recipients of a draft.
+//! The key of a draft's text, and its further recipients.
 
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
+use qpost_store::KeyKind;
 
 use super::{DRAFTS, Readable, Records, Table, Transaction};
 use crate::Draft;
@@ -9,6 +10,12 @@ use crate::error::Result;
 
 /// By peer. The user can choose them before the draft has a text.
 const DRAFT_RECIPIENTS: Table<Vec<ClientId>> = Table::new(25);
+
+/// Returns the owner of the text key of the draft for `peer`. No contact or group has that identifier. A separate key lets each
+/// change erase the previous text without encrypting the conversation again.
+fn get_draft_key_owner(peer: ClientId) -> ClientId {
+    ClientId(peer.0 ^ 1 << 30)
+}
 
 impl<Raw: Readable> Records<Raw> {
     pub fn load_draft(&self, peer: ClientId) -> Result<Draft> {
@@ -18,6 +25,25 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
+    pub(super) fn insert_draft_text(&mut self, peer: ClientId, text: &String) -> Result<()> {
+        self.insert_text(DRAFTS, (peer.0.into(), 0, 0), get_draft_key_owner(peer), text)
+    }
+
+    /// Removes the text of the draft for `peer`, and erases its key.
+    pub(super) fn erase_draft_text(&mut self, peer: ClientId) -> Result<()> {
+        let Some(record) = self.get(DRAFTS, (peer.0.into(), 0, 0))? else { return Ok(()) };
+        self.remove(DRAFTS, (peer.0.into(), 0, 0))?;
+        if record.peer == peer { self.erase_sent_texts(peer) } else { self.rotate_key(record.peer, KeyKind::Text) }
+    }
+
+    /// Moves a draft of a release up to 0.4.0 from the text key of `peer` to its own.
+    pub(super) fn migrate_draft_text(&mut self, peer: ClientId) -> Result<()> {
+        let Some(record) = self.get(DRAFTS, (peer.0.into(), 0, 0))?.filter(|record| record.peer == peer) else {
+            return Ok(());
+        };
+        self.insert_draft_text(peer, &self.decrypt_text(&record)?)
+    }
+
     /// Pins `others`, the further recipients, so that their identifiers cannot pass to other people.
     pub fn replace_draft(&mut self, peer: &Contact, draft: Draft, others: &[Contact]) -> Result<()> {
         others.iter().try_for_each(|other| self.add_contact(other))?;

@@ -66,7 +66,7 @@ impl Transaction<'_> {
 
     /// Records that the secret has decrypted `payload`. The chunks of a file do not count, because only its caption has their key.
     pub(super) fn record_exposed_payload(&mut self, peer: ClientId, payload: &ReceivedPayload) -> Result<()> {
-        for id in payload.iter_part_ids() {
+        for id in payload.iter_part_and_original_ids() {
             if self.get(HISTORY, (peer.0.into(), id.0, 0))?.is_some() {
                 self.record_exposed_repetition(peer)?;
             }

@@ -5,7 +5,9 @@
 
 use qpost_messaging::is_rule_enabled;
 use qpost_messaging::messages::files::Transfer;
-use qpost_messaging::messages::{HistoryEntry, MessageId, Progress, ReceivedPayload, Transition, TransitionKind};
+use qpost_messaging::messages::{
+    ChunkSet, HistoryEntry, MessageId, Progress, ReceivedPayload, Transition, TransitionKind,
+};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,9 @@ pub(super) struct HeldMessage {
     id: MessageId,
     /// The time that the header of `id` states.
     sent_unix_millis: u64,
+    /// Whether a message with a higher identifier has been queued during the hold. Its header omits this one, and can arrive even
+    /// after its own hold or cancellation.
+    is_overtaken: bool,
     /// Whether the recipient can have the text.
     pub may_arrive: bool,
     /// Whether only `transfer` is held.
@@ -37,7 +42,17 @@ fn get_held_key(peer: ClientId, outbox_id: u64) -> Key {
     (peer.0.into(), outbox_id, 0)
 }
 
+fn get_original_key(peer: ClientId, sender: ClientId, chunks: ChunkSet) -> Key {
+    (peer.0.into(), chunks.get_original_id().0, if peer == sender { 0 } else { u64::from(sender.0) + 1 })
+}
+
 impl<Raw: Readable> Records<Raw> {
+    /// Returns whether a message from `sender` to `peer` with the original identifier of `chunks` has been shown.
+    pub(super) fn is_duplicate(&self, peer: ClientId, sender: ClientId, chunks: ChunkSet) -> Result<bool> {
+        let is_shown = self.get(HISTORY, get_original_key(peer, sender, chunks))? == Some(HistoryEntry::Shown);
+        Ok(is_shown && is_rule_enabled!(DropReleasedDuplicate) && is_rule_enabled!(DropRepeatedMessage))
+    }
+
     pub(super) fn find_held_message(&self, peer: ClientId, outbox_id: u64) -> Result<Option<HeldMessage>> {
         self.get(HELD_MESSAGES, get_held_key(peer, outbox_id))
     }
@@ -89,6 +104,7 @@ impl Transaction<'_> {
                     outbox_id,
                     id: file.id,
                     sent_unix_millis: 0,
+                    is_overtaken: false,
                     may_arrive: true,
                     is_caption_saved: true,
                     transfer,
@@ -127,11 +143,20 @@ impl Transaction<'_> {
             outbox_id,
             id: message.id,
             sent_unix_millis: message.sent_unix_millis,
+            is_overtaken: false,
             may_arrive,
             is_caption_saved: false,
             transfer,
         };
         self.insert(HELD_MESSAGES, get_held_key(peer, outbox_id), &held)
+    }
+
+    /// Records that message `id` is queued for `peer` without the held messages before it.
+    pub(super) fn record_overtaking(&mut self, peer: ClientId, id: MessageId) -> Result<()> {
+        let messages = self.list_values(HELD_MESSAGES, get_peer_keys(peer), usize::MAX)?.into_iter();
+        messages.filter(|held| held.id < id && !held.is_overtaken).try_for_each(|held| {
+            self.insert(HELD_MESSAGES, get_held_key(peer, held.outbox_id), &HeldMessage { is_overtaken: true, ..held })
+        })
     }
 
     /// Queues the held message `outbox_id` after all others of its conversation.
@@ -140,7 +165,9 @@ impl Transaction<'_> {
         let held = self.take_held_message(record.to_id, outbox_id)?.ok_or(ClientError::NotReleasable(outbox_id))?;
         self.update_peer(record.to_id, |records, peer| {
             if !held.is_caption_saved {
-                let keeps_id = !is_group_id(record.to_id) && peer.conversation.outgoing.can_append_id(held.id);
+                let keeps_id = !is_group_id(record.to_id)
+                    && !held.is_overtaken
+                    && peer.conversation.outgoing.can_append_id(held.id);
                 // A recipient orders by identifier and time, so both are new or neither is.
                 let (id, unix_millis) = if keeps_id {
                     (held.id, held.sent_unix_millis)
@@ -151,9 +178,11 @@ impl Transaction<'_> {
                 if !keeps_id {
                     records.keep_original_id(outbox_id, held.id)?;
                 }
+                records.record_overtaking(record.to_id, id)?;
                 records.update_sent_setting(record.to_id, outbox_id)?;
                 let sealed = records.seal_outbox_message(&peer.contact, id, outbox_id)?;
-                peer.conversation.outgoing.handle_new_message(id, outbox_id, unix_millis, &sealed);
+                let ids = (id, records.get(ORIGINAL_IDS, (outbox_id, 0, 0))?);
+                peer.conversation.outgoing.handle_released_message(ids, outbox_id, unix_millis, &sealed);
             }
             if let Some((id, transfer)) = records.find_file_id(outbox_id)?.zip(held.transfer) {
                 let caption_state = records.find_file_states(outbox_id)?.map(|states| states.caption);
@@ -208,17 +237,10 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Records that `sender` has written the message with `original_id` to `peer`, and returns whether that was known.
-    pub(super) fn record_original_id(
-        &mut self,
-        peer: ClientId,
-        sender: ClientId,
-        original_id: MessageId,
-    ) -> Result<bool> {
-        let key = (peer.0.into(), original_id.0, if peer == sender { 0 } else { u64::from(sender.0) + 1 });
-        let is_known = self.get(HISTORY, key)? == Some(HistoryEntry::Shown);
-        self.insert(HISTORY, key, &HistoryEntry::Shown)?;
-        let is_dropped = is_known && is_rule_enabled!(DropReleasedDuplicate);
-        Ok(is_dropped && is_rule_enabled!(DropRepeatedMessage))
+    /// Records that the message of `chunks` from `sender` to `peer` is shown, and returns the earlier result of
+    /// [`Records::is_duplicate`].
+    pub(super) fn record_original_id(&mut self, peer: ClientId, sender: ClientId, chunks: ChunkSet) -> Result<bool> {
+        let is_duplicate = self.is_duplicate(peer, sender, chunks)?;
+        self.insert(HISTORY, get_original_key(peer, sender, chunks), &HistoryEntry::Shown).map(|()| is_duplicate)
     }
 }

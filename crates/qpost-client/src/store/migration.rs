@@ -6,7 +6,7 @@ use qpost_field::Fp;
 use qpost_protocol::parameters::{COLUMN_COUNT, MAX_CLIENT_CAPACITY};
 use qpost_protocol::{ClientId, Round};
 
-use super::submissions::LOST_SUBMISSIONS;
+use super::submissions::{LOST_SUBMISSIONS, SUBMISSION_EPOCHS};
 use super::{
     ALL_KEYS, BACKLOG, DEFERRED_CELLS, PEERS, PENDING_SUBMISSIONS, PendingSubmissions, Readable, Records, SINGLE_KEY,
     Table, Transaction, WAITING_CELLS,
@@ -26,6 +26,7 @@ impl<Raw: Readable> Records<Raw> {
             Some(mut state) => {
                 state.cell_ids = self.get(CELL_IDS, (mailbox_index, 0, 0))?.unwrap_or_default();
                 state.lost = self.get(LOST_SUBMISSIONS, (mailbox_index, 0, 0))?.unwrap_or_default();
+                state.epochs = self.get(SUBMISSION_EPOCHS, (mailbox_index, 0, 0))?.unwrap_or_default();
                 Ok(state)
             }
             None if mailbox_index > 0 => Ok(PendingSubmissions::default()),
@@ -46,6 +47,7 @@ impl Transaction<'_> {
     pub fn store_pending_submissions(&mut self, mailbox_index: u64, state: &PendingSubmissions) -> Result<()> {
         self.insert(PENDING_SUBMISSIONS, (mailbox_index, 0, 0), state)?;
         self.insert(LOST_SUBMISSIONS, (mailbox_index, 0, 0), &state.lost)?;
+        self.insert(SUBMISSION_EPOCHS, (mailbox_index, 0, 0), &state.epochs)?;
         self.insert(CELL_IDS, (mailbox_index, 0, 0), &state.cell_ids)
     }
 

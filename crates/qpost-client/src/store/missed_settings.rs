@@ -11,9 +11,10 @@ use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::BootTime;
 
+use super::task_index::Peer;
 use super::timeline::MessageReference;
 use super::timer_clock::MIN_ERROR_MILLIS;
-use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction};
+use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 use crate::{MessageState, is_group_id};
 
@@ -25,7 +26,7 @@ const SETTING_HISTORIES: Table<SettingHistory> = Table::with_version(224, 1);
 /// By peer and position: each message that was written under a setting that its writer had
 /// missed. An unread cell can still show that another setting had replaced that one.
 const PENDING_TIMERS: Table<PendingTimer> = Table::with_version(225, 1);
-/// By peer, until the client is next online: its latest change, with the identifier and the Unix time of the boot that it implies.
+/// By peer and serial number, until the client is next online: each of its changes, with the identifier and the Unix time of the boot that it implies.
 const OWN_CHANGES: Table<(TimerSetting, u128, u64)> = Table::with_version(231, 1);
 /// By inbox index: those of [`PENDING_TIMERS`] that have been shown.
 const SHOWN_PENDING_TIMERS: Table<()> = Table::with_version(232, 1);
@@ -38,6 +39,14 @@ impl<Raw: Readable> Records<Raw> {
     fn load_setting_history(&self, peer: ClientId) -> Result<SettingHistory> {
         let history = self.get(SETTING_HISTORIES, (peer.0.into(), 0, 0))?;
         history.map_or_else(|| self.get_timer_setting(peer).map(SettingHistory::from_setting), Ok)
+    }
+
+    /// Returns the changes of the conversation with `peer` before its current `setting`.
+    pub(super) fn list_earlier_settings(&self, peer: ClientId, setting: TimerSetting) -> Result<Vec<TimerSetting>> {
+        if setting == TimerSetting::default() {
+            return Ok(Vec::new());
+        }
+        Ok(self.load_setting_history(peer)?.list_earlier_settings(setting))
     }
 
     /// Returns whether an unread cell can have a setting that the conversation with `peer` had at `unix_millis`.
@@ -106,19 +115,46 @@ impl Transaction<'_> {
     /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
         let Some(BootTime { boot_id, uptime_millis }) = self.boot_time else { return Ok(()) };
-        self.insert(OWN_CHANGES, (peer.0.into(), 0, 0), &(setting, boot_id, unix_millis.saturating_sub(uptime_millis)))
+        let index = self.tables.iter_values(OWN_CHANGES, get_peer_keys(peer))?.count() as u64;
+        self.insert(
+            OWN_CHANGES,
+            (peer.0.into(), index, 0),
+            &(setting, boot_id, unix_millis.saturating_sub(uptime_millis)),
+        )
     }
 
-    /// Confirms the time of the user's latest change for `peer`, if the servers' time and the uptime since then agree with it.
-    fn confirm_own_change(&mut self, peer: ClientId) -> Result<()> {
-        let key = (peer.0.into(), 0, 0);
-        let Some((mut setting, boot_id, boot_unix_millis)) = self.get(OWN_CHANGES, key)? else { return Ok(()) };
-        self.remove(OWN_CHANGES, key)?;
-        setting.is_time_confirmed = self.boot_time.is_some_and(|time| {
-            time.boot_id == boot_id
-                && self.unix_millis.abs_diff(boot_unix_millis + time.uptime_millis) < MIN_ERROR_MILLIS
-        });
-        self.record_setting(peer, setting)
+    /// Confirms the time of each change of the user for `peer`, if the servers' time and the uptime since then agree with it.
+    fn confirm_own_changes(&mut self, peer: ClientId) -> Result<()> {
+        for (mut setting, boot_id, boot_unix_millis) in
+            self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)?
+        {
+            setting.is_time_confirmed = self.boot_time.is_some_and(|time| {
+                time.boot_id == boot_id
+                    && self.unix_millis.abs_diff(boot_unix_millis + time.uptime_millis) < MIN_ERROR_MILLIS
+            });
+            self.record_setting(peer, setting)?;
+            if setting.is_time_confirmed && setting != self.get_timer_setting(peer)? {
+                self.confirm_carried_setting(peer, setting)?;
+            }
+        }
+        self.remove_values(OWN_CHANGES, get_peer_keys(peer))
+    }
+
+    /// Seals the first message to `peer` that has the confirmed `setting` again. A snapshot states only the current one.
+    fn confirm_carried_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        self.update_peer(peer, |records, Peer { contact, conversation, .. }| {
+            for message in conversation.outgoing.list_progress() {
+                let Some(outbox_id) = message.outbox_id.filter(|_| !message.may_arrive) else { continue };
+                if records.get_sent_setting(outbox_id)? == setting {
+                    records.confirm_sent_setting(outbox_id)?;
+                    let sealed = records.seal_outbox_message(contact, message.id, outbox_id)?;
+                    conversation.outgoing.handle_sealed_message(message.id, &sealed);
+                    break;
+                }
+            }
+            Ok(())
+        })
+        .map(drop)
     }
 
     pub(super) fn copy_setting_history(&mut self, source_peer: ClientId, target_peer: ClientId) -> Result<()> {
@@ -138,7 +174,7 @@ impl Transaction<'_> {
     /// Applies [`Self::record_setting_round`] to each setting without a start, because this client is online in `round`.
     pub(super) fn date_settings(&mut self, round: Round) -> Result<()> {
         for peer in self.list_values(UNDATED_HISTORIES, ALL_KEYS, usize::MAX)? {
-            self.confirm_own_change(peer)?;
+            self.confirm_own_changes(peer)?;
             let mut settings = self.load_setting_history(peer)?.list_undated_settings().into_iter();
             settings.try_for_each(|setting| self.record_setting_round(peer, setting, round))?;
         }

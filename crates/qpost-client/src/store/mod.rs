@@ -60,7 +60,7 @@ use ratchets::WaitingCell;
 pub use receiving::DeferredCell;
 pub use row_writers::ROW_WRITERS;
 pub use sending::Counters;
-pub use submissions::{ADDED_MAILBOXES, PendingSubmissions};
+pub use submissions::{ADDED_MAILBOXES, PendingSubmissions, SubmissionEpoch};
 use task_index::{Peer, PeerState};
 pub use timeline::MessageReference;
 use timeline::{StoredSummary, TimelineEntry};

@@ -156,6 +156,10 @@ impl Transaction<'_> {
         arrival: Arrival,
     ) -> Result<()> {
         self.record_notice(sender, payload.get_notice(), arrival.row)?;
+        for setting in payload.get_earlier_settings().iter().map(|setting| setting.clamp_fields()) {
+            self.add_to_setting_history(sender, setting)?;
+            self.record_setting_round(sender, setting, payload.get_round())?;
+        }
         if let Some(setting) = payload.find_timer_setting() {
             self.recover_timer_setting(sender, setting)?;
             self.record_setting_round(sender, setting.clamp_fields(), payload.get_round())?;
@@ -219,6 +223,7 @@ impl Transaction<'_> {
 
     fn apply_actions(&mut self, sender: ClientId, actions: Vec<Action>) -> Result<()> {
         actions.into_iter().try_for_each(|action| match action {
+            Action::StoreChunk { chunks, .. } if self.is_duplicate(sender, sender, chunks)? => Ok(()),
             Action::StoreChunk { chunks, index, bytes } => {
                 self.store_chunk(sender, &StoredChunk { chunks, index, bytes })
             }
@@ -235,11 +240,11 @@ impl Transaction<'_> {
         message: ShownMessage,
         conversation: &mut Conversation,
     ) -> Result<()> {
-        let (id, round, missing_count) = (message.chunks.id, message.submission_round, message.missing_count);
-        let bytes = self.take_chunks(sender.id, message.chunks)?;
-        let (index, Message { file, original_id, .. }) =
+        let (chunks, round, missing_count) = (message.chunks, message.submission_round, message.missing_count);
+        let bytes = self.take_chunks(sender.id, chunks)?;
+        let (index, Message { file, .. }) =
             self.insert_inbox_message(secret, (sender, sender), is_sender_revoked, message, &bytes)?;
-        let (is_exposed, id) = (self.is_message_exposed(sender.id, id)?, original_id.unwrap_or(id));
+        let (is_exposed, id) = (self.is_message_exposed(sender.id, chunks.id)?, chunks.get_original_id());
         self.apply_actions(sender.id, conversation.incoming.discard_partial_message(id))?;
         let Some(index) = index else {
             conversation.incoming.defer_missing_count(missing_count);
@@ -272,14 +277,14 @@ impl Transaction<'_> {
         ShownMessage { chunks, sent_unix_millis, first_round, missing_count, .. }: ShownMessage,
         bytes: &[u8],
     ) -> Result<(Option<u64>, Message)> {
+        if self.record_original_id(peer.id, sender.id, chunks)? {
+            return Ok((None, Message::default()));
+        }
         // Only a deviating sender writes a malformed message. The user sees that it has sent one.
-        let Message { text, file, timer, original_id } = secret
+        let Message { text, file, timer } = secret
             .open_content(sender, chunks, bytes)
             .unwrap_or_else(|| Message::from_text(char::REPLACEMENT_CHARACTER));
-        let fields = Message { file, original_id, ..Message::default() };
-        if self.record_original_id(peer.id, sender.id, original_id.unwrap_or(chunks.id))? {
-            return Ok((None, fields));
-        }
+        let fields = Message { file, ..Message::default() };
         let index = self.allocate_inbox_index()?;
         self.remove(PENDING_INDEX_RAISE, SINGLE_KEY)?;
         self.update_counters(|counters| counters.inbox_count += 1)?;

@@ -83,10 +83,11 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Applies [`qpost_messaging::messages::Outgoing::handle_repetition`] to `peer`. A cell that `is_stranded` waits for its absent key
+    /// Applies [`qpost_messaging::messages::Outgoing::handle_repetition`] to the texts and files of `peer`. A cell that `is_stranded` waits for its absent key
     /// holders, and the observer learns of its resend.
     pub fn repeat_saved_parts(&mut self, submission: SubmissionId, peer: ClientId, is_stranded: bool) -> Result<()> {
         let ids = self.update_peer_in_scope(peer, IdleScope::Neighbors(Vec::new()), |_, peer| {
+            peer.conversation.files.outgoing.handle_repetition(submission);
             Ok(peer.conversation.outgoing.handle_repetition(submission))
         })?;
         self.events.extend(ids.into_iter().flatten().filter(|_| is_stranded).map(|id| Event::Resend { id }));

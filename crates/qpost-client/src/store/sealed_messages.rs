@@ -9,7 +9,6 @@ use qpost_protocol::ClientId;
 use qpost_protocol::contact::Contact;
 use qpost_store::Erasable;
 
-use super::held_messages::ORIGINAL_IDS;
 use super::task_index::Peer;
 use super::{MessageReference, OUTBOX_TEXTS, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
@@ -71,7 +70,18 @@ impl Transaction<'_> {
         let message =
             Message { file: self.find_manifest(MessageReference::Outbox(outbox_id))?, ..Message::from_text(text) };
         let content = CompressedContent::from_message(&message).add_timer(self.get_sent_setting(outbox_id)?);
-        self.seal_message(recipient, id, &content.add_original_id(self.get(ORIGINAL_IDS, (outbox_id, 0, 0))?))
+        self.seal_message(recipient, id, &content)
+    }
+
+    /// Seals message `id`, whose text `outbox_id` is about to be erased, unless it has a sealed form. A restored or converted store
+    /// has none. A missing or damaged text must not prevent its deletion.
+    pub(super) fn ensure_sealed_message(&mut self, recipient: &Contact, id: MessageId, outbox_id: u64) -> Result<()> {
+        if self.find_sealed_message(recipient, id)?.is_none()
+            && self.get_unless_damaged(OUTBOX_TEXTS, (outbox_id, 0, 0))?.is_some()
+        {
+            self.seal_outbox_message(recipient, id, outbox_id)?;
+        }
+        Ok(())
     }
 
     /// Returns the messages of the next cell to `peer`, up to `last_id`. One without a usable sealed form is sealed again from its

@@ -14,7 +14,7 @@ use super::held_messages::ORIGINAL_IDS;
 use super::resends::REQUEUED_MESSAGES;
 use super::task_index::{Peer, PeerState, Task};
 use super::timeline::MessageReference;
-use super::{COUNTERS, DRAFTS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
+use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
 use crate::error::Result;
 use crate::groups::is_group_id;
 use crate::{Event, MessageState, OutboxRecord};
@@ -71,6 +71,7 @@ impl Transaction<'_> {
         let timer = self.get_timer_setting(to.id)?;
         self.update_peer_in_scope(to.id, IdleScope::Neighbors(Vec::new()), |records, peer| {
             let message_id = records.allocate_message_id(peer)?;
+            records.record_overtaking(to.id, message_id)?;
             let sealed = records.seal_message(&peer.contact, message_id, &content.add_timer(timer))?;
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
             file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
@@ -83,7 +84,7 @@ impl Transaction<'_> {
         self.insert(OUTBOX, (id, 0, 0), &message)?;
         self.insert_text(OUTBOX_TEXTS, (id, 0, 0), to.id, &text)?;
         if self.get_draft(to.id)? == text {
-            self.remove(DRAFTS, (to.id.0.into(), 0, 0))?;
+            self.erase_draft_text(to.id)?;
         }
         self.events.push(Event::Queued { id, to: to.id });
         Ok(id)
@@ -170,8 +171,9 @@ impl Transaction<'_> {
             let sealed_messages = records.load_next_messages(peer, MessageId(u64::MAX))?;
             let (chunk, timer) = (records.load_next_chunk(peer)?, records.get_timer_setting(id)?);
             let held_ids = records.list_held_file_ids(id)?;
+            let settings = (timer, records.list_earlier_settings(id, timer)?);
             let payload =
-                peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk, timer, &held_ids);
+                peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk, settings, &held_ids);
             let submitted_payload =
                 SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
             Ok((peer.contact.clone(), records.encrypt_payload(secret, &peer.contact, payload)?, submitted_payload))

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use qpost_field::Fp;
 use qpost_keystore::Identity;
 use qpost_messaging::SubmittedPayload;
-use qpost_protocol::Round;
 use qpost_protocol::admission::ClientAdmission;
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::lineage::Lineage;
+use qpost_protocol::{Round, ServerId};
 use qpost_rounds::{PreparedRounds, RequestFile, RequestState, V1RequestState};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,30 @@ pub type LostSubmissions = BTreeMap<Round, (SubmittedPayload, Fp)>;
 /// By the index of the mailbox.
 pub(super) const LOST_SUBMISSIONS: Table<LostSubmissions> = Table::with_version(240, 1);
 
+/// By the index of the mailbox.
+pub(super) const SUBMISSION_EPOCHS: Table<BTreeMap<Round, SubmissionEpoch>> = Table::with_version(241, 1);
+
+/// The key holders that can process a submission.
+#[derive(Serialize, Deserialize)]
+pub struct SubmissionEpoch {
+    lineage: Lineage,
+    holder_ids: Vec<ServerId>,
+    input_quorum: usize,
+}
+
+impl SubmissionEpoch {
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        let holder_ids = epoch.holders.iter().map(|holder| holder.id).collect();
+        Self { lineage: epoch.ancestry.lineage, holder_ids, input_quorum: epoch.get_input_quorum() }
+    }
+
+    /// Returns whether a saved submission waits for key holders that the `current` epoch lacks. None waits across a restart.
+    pub fn is_stranded_in(&self, current: &Epoch) -> bool {
+        let remaining_count = self.holder_ids.iter().filter(|&&id| current.find_holder_index(id).is_some()).count();
+        remaining_count < self.input_quorum && self.lineage == current.ancestry.lineage
+    }
+}
+
 /// The stored submissions of one mailbox. Only release 0.1.0 has set the other fields, which initialize the request state.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PendingSubmissions {
@@ -33,6 +59,9 @@ pub struct PendingSubmissions {
     /// The cell identifier of each of those with a payload, unless a release up to 0.2.0 has made it. It has its own record.
     #[serde(skip)]
     pub cell_ids: BTreeMap<Round, Fp>,
+    /// The epoch of each of those with a payload, unless a release up to 0.4.0 has made it. It has its own record.
+    #[serde(skip)]
+    pub epochs: BTreeMap<Round, SubmissionEpoch>,
     /// The latest submissions with parts that a confirmation has reported as lost. It has its own record.
     #[serde(skip)]
     pub lost: LostSubmissions,

@@ -310,13 +310,13 @@ impl Transaction<'_> {
     }
 
     pub fn store_draft(&mut self, peer: &Contact, text: String) -> Result<()> {
-        let key = (peer.id.0.into(), 0, 0);
+        self.erase_draft_text(peer.id)?;
         if text.is_empty() {
-            return self.remove(DRAFTS, key);
+            return Ok(());
         }
         self.add_contact(peer)?;
         self.update_summary(peer, |_| ())?;
-        self.insert_text(DRAFTS, key, peer.id, &text)
+        self.insert_draft_text(peer.id, &text)
     }
 
     /// Marks the messages from `peer` before `end_position` as read. It starts no timer, because they may not have been shown.

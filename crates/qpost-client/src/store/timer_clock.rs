@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const MIN_ERROR_MILLIS: u64 = 2000;
 /// The interval at which the clock is stored. A step back can hide the time since then, if a boot follows.
 const STORE_INTERVAL_MILLIS: u64 = 60_000;
+const MAX_FORWARD_STEPS: usize = 8;
 
 /// One reading of the timers' clock.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -24,8 +25,10 @@ pub(super) struct TimerClock {
     unverified_millis: u64,
     /// Whether `unverified_millis` is that of a step back.
     has_stepped_back: bool,
-    /// The `timer_millis` since which it has counted only the uptime. A timer that started later has the clock's present error.
+    /// The `timer_millis` since which it has counted only the uptime and `forward_steps`.
     steady_millis: u64,
+    /// The steps since then, newest first. Each has the `timer_millis` after it, and its length.
+    forward_steps: [Option<(u64, u64)>; MAX_FORWARD_STEPS],
 }
 
 /// A change of the timers that started at or after `first_start_millis`.
@@ -42,6 +45,7 @@ impl TimerClock {
             timer_millis: unix_millis,
             unverified_millis: unix_millis,
             steady_millis: unix_millis,
+            forward_steps: Default::default(),
             has_stepped_back: false,
         }
     }
@@ -52,7 +56,7 @@ impl TimerClock {
         let times_of_one_boot = boot_time.zip(self.boot_time).filter(|(new, old)| new.0 == old.0);
         let Some(elapsed_millis) = times_of_one_boot.and_then(|(new, old)| new.1.checked_sub(old.1)) else {
             let (clock, shift) = Self { boot_time, ..self }.follow_local_clock(local_unix_millis);
-            return (Self { steady_millis: clock.timer_millis, ..clock }, shift);
+            return (Self { steady_millis: clock.timer_millis, forward_steps: Default::default(), ..clock }, shift);
         };
         let (expected_millis, timer_millis) =
             (self.local_unix_millis + elapsed_millis, self.timer_millis + elapsed_millis);
@@ -60,9 +64,13 @@ impl TimerClock {
             return (Self { local_unix_millis, boot_time, timer_millis, ..self }, None);
         }
         let clock = Self { local_unix_millis: expected_millis, boot_time, timer_millis, ..self };
-        let (clock, shift) = clock.follow_local_clock(local_unix_millis);
-        let steady_millis = if local_unix_millis < expected_millis { self.steady_millis } else { clock.timer_millis };
-        (Self { steady_millis, ..clock }, shift)
+        let (mut clock, shift) = clock.follow_local_clock(local_unix_millis);
+        if local_unix_millis > expected_millis {
+            clock.forward_steps.rotate_right(1);
+            let oldest_step = clock.forward_steps[0].replace((clock.timer_millis, clock.timer_millis - timer_millis));
+            clock.steady_millis = oldest_step.map_or(clock.steady_millis, |(end_millis, _)| end_millis);
+        }
+        (clock, shift)
     }
 
     /// Like [`Self::advance_to`], for a change of the device's clock that the uptime does not explain.
@@ -84,22 +92,31 @@ impl TimerClock {
         (Self { local_unix_millis, timer_millis, ..self }, Some(shift))
     }
 
-    /// Returns this reading at the servers' `unix_millis`, and the shift of the timers that started at a wrong time.
-    pub fn synchronize_with(self, unix_millis: u64) -> (Self, Option<TimerShift>) {
+    /// Returns this reading at the servers' `unix_millis`, and the consecutive shifts of the timers that started at a wrong time.
+    pub fn synchronize_with(self, unix_millis: u64) -> (Self, Vec<TimerShift>) {
         if self.timer_millis.abs_diff(unix_millis) < MIN_ERROR_MILLIS {
-            return (Self { unverified_millis: self.timer_millis + 1, has_stepped_back: false, ..self }, None);
+            return (Self { unverified_millis: self.timer_millis + 1, has_stepped_back: false, ..self }, Vec::new());
         }
-        let shift_millis = unix_millis as i64 - self.timer_millis as i64;
-        let first_start_millis =
-            if shift_millis > 0 { self.unverified_millis } else { unix_millis.min(self.steady_millis) };
-        let clock = Self {
-            timer_millis: unix_millis,
-            unverified_millis: unix_millis + 1,
-            steady_millis: unix_millis,
-            has_stepped_back: false,
-            ..self
+        let shifts = match unix_millis.checked_sub(self.timer_millis) {
+            Some(millis) => {
+                vec![TimerShift { first_start_millis: self.unverified_millis, shift_millis: millis as i64 }]
+            }
+            None => self.list_backward_shifts(unix_millis),
         };
-        (clock, Some(TimerShift { first_start_millis, shift_millis }))
+        let clock = Self { boot_time: self.boot_time, ..Self::new(self.local_unix_millis, unix_millis) };
+        (Self { unverified_millis: unix_millis + 1, ..clock }, shifts)
+    }
+
+    /// Returns the shifts that undo the lead over `unix_millis`. They attribute it to the latest steps, which shortens no timer.
+    fn list_backward_shifts(self, unix_millis: u64) -> Vec<TimerShift> {
+        let mut lead_millis = self.timer_millis - unix_millis;
+        let steps = self.forward_steps.into_iter().flatten().chain([(unix_millis.min(self.steady_millis), u64::MAX)]);
+        let undo_step = |(first_start_millis, step_millis): (u64, u64)| {
+            let millis = step_millis.min(lead_millis);
+            lead_millis -= millis;
+            TimerShift { first_start_millis, shift_millis: -(millis as i64) }
+        };
+        steps.map(undo_step).filter(|shift| shift.shift_millis != 0).collect()
     }
 
     /// Returns whether the reading at `local_unix_millis` and `boot_time` must be stored instead of this one.

@@ -307,6 +307,14 @@ impl Transaction<'_> {
         entry.map_or(Ok(()), |entry| self.shorten_lifetime(peer, entry.position, entry.reference, setting))
     }
 
+    /// Marks the time of the setting that sent message `outbox_id` carries as confirmed.
+    pub(super) fn confirm_sent_setting(&mut self, outbox_id: u64) -> Result<()> {
+        let reference = MessageReference::Outbox(outbox_id);
+        let Some(mut timer) = self.get(TIMERS, reference.get_key())? else { return Ok(()) };
+        timer.setting.is_time_confirmed = true;
+        self.store_timer(reference, &timer)
+    }
+
     /// Starts the timer of sent message `outbox_id` if it has been delivered in `state`.
     pub(super) fn start_sent_timer(&mut self, outbox_id: u64, state: MessageState) -> Result<()> {
         if state.is_unsent() || state == MessageState::Saved {
@@ -341,8 +349,8 @@ impl Transaction<'_> {
         self.store_timer_clock(clock, shift).map(|()| clock)
     }
 
-    fn store_timer_clock(&mut self, clock: TimerClock, shift: Option<TimerShift>) -> Result<()> {
-        if let Some(TimerShift { first_start_millis, shift_millis }) = shift {
+    fn store_timer_clock(&mut self, clock: TimerClock, shifts: impl IntoIterator<Item = TimerShift>) -> Result<()> {
+        for TimerShift { first_start_millis, shift_millis } in shifts {
             for reference in self.list_values(EXPIRIES, (first_start_millis, 0, 0)..=*ALL_KEYS.end(), usize::MAX)? {
                 let Some(timer) = self.get(TIMERS, reference.get_key())? else { continue };
                 let min_expiry_millis =
@@ -362,9 +370,9 @@ impl Transaction<'_> {
         if self.unix_millis.abs_diff(status_unix_millis) > MAX_STATUS_AGE_MILLIS {
             return Ok(());
         }
-        if self.is_timer_clock_stale()? || self.read_timer_clock()?.0.synchronize_with(self.unix_millis).1.is_some() {
-            let (clock, shift) = self.update_timer_clock()?.synchronize_with(self.unix_millis);
-            self.store_timer_clock(clock, shift)?;
+        if self.is_timer_clock_stale()? || !self.read_timer_clock()?.0.synchronize_with(self.unix_millis).1.is_empty() {
+            let (clock, shifts) = self.update_timer_clock()?.synchronize_with(self.unix_millis);
+            self.store_timer_clock(clock, shifts)?;
         }
         Ok(())
     }

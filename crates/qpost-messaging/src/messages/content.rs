@@ -7,7 +7,6 @@ use zeroize::Zeroizing;
 
 use super::compression::{compress_bytes, decompress_bytes};
 use super::files::{FileManifest, MAX_NAME_BYTES};
-use super::id::MessageId;
 use super::timer::TimerSetting;
 use super::v1::V1SealedText;
 
@@ -38,9 +37,6 @@ pub struct Message {
     /// The setting of its sender. See [`CompressedContent::add_timer`].
     #[serde(skip)]
     pub timer: TimerSetting,
-    /// The identifier that it had before its sender held and released it. See [`CompressedContent::add_original_id`].
-    #[serde(skip)]
-    pub original_id: Option<MessageId>,
 }
 
 impl Message {
@@ -68,8 +64,6 @@ enum Compression<'a> {
     Brotli(&'a [u8]),
     /// One of the other variants follows.
     Timer(TimerSetting),
-    /// One of the preceding variants follows.
-    OriginalId(MessageId),
 }
 
 /// An encoded [`Content`], compressed if that shrinks it.
@@ -104,20 +98,6 @@ impl CompressedContent {
         Self([&prefix[..], &self.0].concat().into())
     }
 
-    /// Returns the result of [`Self::add_timer`] with the identifier of the message that it repeats, if there is one.
-    pub fn add_original_id(&self, id: Option<MessageId>) -> Self {
-        let prefix = id.map(|id| encode(&Compression::OriginalId(id))).unwrap_or_default();
-        Self([&prefix[..], &self.0].concat().into())
-    }
-
-    /// Reverses [`Self::add_original_id`].
-    pub(super) fn split_original_id(self) -> (Option<MessageId>, Self) {
-        match postcard::take_from_bytes(&self.0) {
-            Ok((Compression::OriginalId(id), bytes)) => (Some(id), Self(bytes.to_vec().into())),
-            _ => (None, self),
-        }
-    }
-
     /// Reverses [`Self::add_timer`].
     pub(super) fn split_timer(self) -> (TimerSetting, Self) {
         match postcard::take_from_bytes(&self.0) {
@@ -133,7 +113,7 @@ impl CompressedContent {
         match compression {
             Compression::None => decode(bytes).ok().filter(|_| bytes.len() <= max_bytes),
             Compression::Brotli(stream) => decode(&decompress_bytes(stream, max_bytes)?).ok(),
-            Compression::Timer(_) | Compression::OriginalId(_) => None,
+            Compression::Timer(_) => None,
         }
     }
 }

@@ -83,9 +83,19 @@ impl ReceivedPayload {
         self.payload.sender_state.as_ref().map(|state| state.timer)
     }
 
+    /// Returns the settings that it states from before [`Self::find_timer_setting`], oldest first.
+    pub fn get_earlier_settings(&self) -> &[TimerSetting] {
+        &self.payload.earlier_settings
+    }
+
     /// Iterates over the identifier of each part.
     pub fn iter_part_ids(&self) -> impl Iterator<Item = MessageId> {
         self.payload.parts.iter().map(|part| part.id)
+    }
+
+    /// Iterates over the identifier of each part, and over the original one of each released part.
+    pub fn iter_part_and_original_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.iter_part_ids().chain(self.payload.parts.iter().filter_map(|part| part.sealing.find_original_id()))
     }
 
     /// Iterates over the messages that its receipts name.
@@ -147,18 +157,21 @@ impl Conversation {
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
     ) -> Payload {
-        self.poll_payload_with_chunk(submission, sealed_messages, None, TimerSetting::default(), &[])
+        self.poll_payload_with_chunk(submission, sealed_messages, None, (TimerSetting::default(), Vec::new()), &[])
     }
 
     /// Returns the payload of `submission`: as many of the first queued parts as fit, then of the file items, the list of the files
     /// with `timer`, and then the receipts. `sealed_messages` must leave [`Outgoing::poll_required_message`] no result. `chunk` is that of
     /// [`files::OutgoingFiles::find_next_chunk`].
+    ///
+    /// A receipt leaves only together with `timer` and all `earlier_settings`. Its recipient decides the lifetime of the text then,
+    /// and may not have read their notices.
     pub fn poll_payload_with_chunk(
         &mut self,
         submission: SubmissionId,
         sealed_messages: &BTreeMap<MessageId, SealedMessage>,
         chunk: Option<FileChunk>,
-        timer: TimerSetting,
+        (timer, earlier_settings): (TimerSetting, Vec<TimerSetting>),
         held_file_ids: &[MessageId],
     ) -> Payload {
         let parts = self.outgoing.poll_parts(submission, sealed_messages);
@@ -170,7 +183,13 @@ impl Conversation {
         payload.file_items = self.files.poll_items(submission, chunk, payload.count_free_file_bytes());
         payload.add_sender_state(SenderState { transfers: self.files.outgoing.list_transfers(held_file_ids), timer });
         let is_standalone = payload.list_part_keys().is_empty();
-        let receipts = self.receipts.poll_receipts(submission, payload.count_fitting_receipts(), is_standalone);
+        payload.earlier_settings = earlier_settings;
+        let lacks_timer = payload.sender_state.is_none() && timer != TimerSetting::default();
+        let max_count = if lacks_timer { 0 } else { payload.count_fitting_receipts() };
+        let receipts = self.receipts.poll_receipts(submission, max_count, is_standalone);
+        if receipts.is_empty() {
+            payload.earlier_settings.clear();
+        }
         Payload { receipts, ..payload }
     }
 

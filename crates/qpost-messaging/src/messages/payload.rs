@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::files::{FileItem, TransferList};
 use super::id::{IdRange, MessageId};
 use super::sealing::{MAX_SEALED_BYTES, Sealing};
-use super::timer::TimerSetting;
+use super::timer::{MAX_HISTORY_LENGTH, TimerSetting};
 
 /// The length of each chunk of a sealed message but the last.
 pub const CHUNK_BYTES: usize = 3600;
+/// The same for a [`Sealing::ReleasedHpke`], whose parts have a further identifier.
+pub(super) const RELEASED_CHUNK_BYTES: usize = CHUNK_BYTES - size_of::<MessageId>();
 /// The length of the longest encoded [`Payload`]. It holds a full chunk with its header, and two receipts.
 pub const MAX_PAYLOAD_BYTES: usize = PAYLOAD_OVERHEAD_BYTES + 2 * RECEIPT_BYTES + PART_CAPACITY_BYTES;
 /// The length of the longest encoded [`crate::groups::Notice`].
@@ -25,7 +27,7 @@ const MAX_HEADER_BYTES: usize = 40 + 16 * MAX_CANCELLED_RANGES;
 /// The most that the version, the round, the floor and the lengths of both lists take.
 const PAYLOAD_OVERHEAD_BYTES: usize = 24;
 const RECEIPT_BYTES: usize = 9;
-const MAX_PART_COUNT: usize = MAX_SEALED_BYTES.div_ceil(CHUNK_BYTES);
+const MAX_PART_COUNT: usize = MAX_SEALED_BYTES.div_ceil(RELEASED_CHUNK_BYTES);
 /// An overlong encoding of 0, with which no payload of a release up to 0.3.0 starts.
 pub(super) const VERSION_MARKER: [u8; 2] = [0x80, 0];
 const PAYLOAD_VERSION: u8 = 3;
@@ -90,6 +92,9 @@ pub struct Payload {
     /// Present if there was space for it.
     #[serde(skip)]
     pub(super) sender_state: Option<SenderState>,
+    /// The settings before that of `sender_state`, oldest first. They follow it unless there are none.
+    #[serde(skip)]
+    pub(super) earlier_settings: Vec<TimerSetting>,
 }
 
 impl Payload {
@@ -110,7 +115,8 @@ impl Payload {
             return encode(&(VERSION_MARKER, NOTICE_VERSION, self.round, &self.notice));
         }
         let extension_bytes = match &self.sender_state {
-            Some(state) => encode(&(&self.file_items, state)),
+            Some(state) if self.earlier_settings.is_empty() => encode(&(&self.file_items, state)),
+            Some(state) => encode(&(&self.file_items, state, &self.earlier_settings)),
             None if self.file_items.is_empty() => Vec::new(),
             None => encode(&self.file_items),
         };
@@ -125,25 +131,39 @@ impl Payload {
             (payload.file_items, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            payload.sender_state = Some(decode(rest).ok()?);
+            (payload.sender_state, rest) =
+                postcard::take_from_bytes(rest).ok().map(|(state, rest)| (Some(state), rest))?;
+        }
+        if !rest.is_empty() {
+            payload.earlier_settings = decode(rest).ok()?;
         }
         payload.is_well_formed().then_some(payload)
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_well_formed = |part: &Part| {
-            matches!(part.sealing, Sealing::Hpke(_))
+            matches!(part.sealing, Sealing::Hpke(_) | Sealing::ReleasedHpke(..))
                 && part.index < part.count
                 && usize::from(part.count) <= MAX_PART_COUNT
                 && part.chunk.len() <= CHUNK_BYTES
                 && part.header.as_ref().is_none_or(|header| header.cancelled_ids.len() <= MAX_CANCELLED_RANGES)
         };
-        self.parts.iter().all(is_well_formed) && self.file_items.iter().all(FileItem::is_well_formed)
+        self.earlier_settings.len() <= MAX_HISTORY_LENGTH
+            && self.parts.iter().all(is_well_formed)
+            && self.file_items.iter().all(FileItem::is_well_formed)
     }
 
     /// Returns all but the round.
     pub fn get_content(&self) -> impl Serialize {
-        (self.floor, &self.notice, &self.receipts, &self.parts, &self.file_items, &self.sender_state)
+        (
+            self.floor,
+            &self.notice,
+            &self.receipts,
+            &self.parts,
+            &self.file_items,
+            &self.sender_state,
+            &self.earlier_settings,
+        )
     }
 
     /// Returns the value of the message's identifier, and the index, of each part. A file's chunk has a key that

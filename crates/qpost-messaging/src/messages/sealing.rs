@@ -15,7 +15,7 @@ use super::content::{CompressedContent, Content, MAX_CONTENT_BYTES, Message};
 use super::id::MessageId;
 use super::incoming::ChunkSet;
 use super::kem::{PrivateKey, PublicKey, RistrettoKem};
-use super::payload::CHUNK_BYTES;
+use super::payload::{CHUNK_BYTES, RELEASED_CHUNK_BYTES};
 use crate::Rng;
 use crate::envelope::{MessageSecret, decode_point};
 use crate::rules::is_rule_enabled;
@@ -35,16 +35,24 @@ pub enum Sealing {
     V1Text,
     /// No bytes. Release 0.3.0 sent it instead of a cancelled message.
     V1Tombstone,
+    /// Like [`Self::Hpke`], for a message that its sender has held and released. Each part names the identifier that it had before,
+    /// so that a recipient keeps no part of a duplicate.
+    ReleasedHpke([u8; 4], MessageId),
 }
 
 impl Sealing {
-    /// Returns a number below 2^34 that no other sealing has.
+    /// Returns a number below 2^34 that no other sealing of the same message has.
     pub fn to_number(self) -> u64 {
         match self {
             Self::Hpke(prefix) => u32::from_le_bytes(prefix).into(),
             Self::V1Text => 1 << 32,
             Self::V1Tombstone => 2 << 32,
+            Self::ReleasedHpke(prefix, _) => 3 << 32 | u64::from(u32::from_le_bytes(prefix)),
         }
+    }
+
+    pub(super) fn find_original_id(self) -> Option<MessageId> {
+        if let Self::ReleasedHpke(_, id) = self { Some(id) } else { None }
     }
 }
 
@@ -56,12 +64,30 @@ pub(super) struct Layout {
 }
 
 impl Layout {
+    /// Returns the layout of the same bytes as a released duplicate of `original_id`, if there is one.
+    pub fn with_original_id(self, original_id: Option<MessageId>) -> Self {
+        match (self.sealing, original_id) {
+            (Sealing::Hpke(prefix), Some(id)) => Self { sealing: Sealing::ReleasedHpke(prefix, id), ..self },
+            _ => self,
+        }
+    }
+
+    fn get_chunk_bytes(self) -> usize {
+        if self.sealing.find_original_id().is_some() { RELEASED_CHUNK_BYTES } else { CHUNK_BYTES }
+    }
+
     pub fn count_parts(self) -> usize {
-        self.byte_count.div_ceil(CHUNK_BYTES)
+        self.byte_count.div_ceil(self.get_chunk_bytes())
     }
 
     pub fn get_chunk_range(self, index: usize) -> Range<usize> {
-        (index * CHUNK_BYTES).min(self.byte_count)..((index + 1) * CHUNK_BYTES).min(self.byte_count)
+        let get_offset = |index: usize| (index * self.get_chunk_bytes()).min(self.byte_count);
+        get_offset(index)..get_offset(index + 1)
+    }
+
+    /// Returns the bytes that part `index` takes for its chunk and for an original identifier.
+    pub fn count_part_bytes(self, index: usize) -> usize {
+        self.get_chunk_range(index).len() + CHUNK_BYTES - self.get_chunk_bytes()
     }
 }
 
@@ -125,8 +151,7 @@ impl MessageSecret {
             ciphertext,
             &[],
         );
-        let (original_id, content) = CompressedContent(plaintext.ok()?.into()).split_original_id();
-        let (timer, content) = content.split_timer();
+        let (timer, content) = CompressedContent(plaintext.ok()?.into()).split_timer();
         let message = match content.to_content()? {
             Content::Text(text) => Some(Message::from_text(text)),
             Content::V1SealedText(text) => {
@@ -134,6 +159,6 @@ impl MessageSecret {
             }
             Content::Message(message) => message.validate_fields(),
         };
-        Some(Message { timer, original_id, ..message? })
+        Some(Message { timer, ..message? })
     }
 }

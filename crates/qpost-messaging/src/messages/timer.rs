@@ -10,7 +10,7 @@ pub const MIN_LIFETIME_SECONDS: u32 = 10;
 const MAX_PEER_VERSION: u64 = CONFIRMED_FLAG / 2;
 /// In an encoded version, the bit of [`TimerSetting::is_time_confirmed`]. It is the highest of five bytes.
 const CONFIRMED_FLAG: u64 = 1 << 34;
-const MAX_HISTORY_LENGTH: usize = 17;
+pub(super) const MAX_HISTORY_LENGTH: usize = 17;
 
 /// The setting of a conversation. Once it has been changed, each message carries its sender's.
 #[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
@@ -141,6 +141,16 @@ impl SettingHistory {
     /// Returns the settings that have no start.
     pub fn list_undated_settings(&self) -> Vec<TimerSetting> {
         self.0.iter().filter(|(_, start)| start.is_none()).map(|&(setting, _)| setting).collect()
+    }
+
+    /// Returns the changes before `setting`, oldest first. One counts as confirmed if it starts at its stated time.
+    pub fn list_earlier_settings(&self, setting: TimerSetting) -> Vec<TimerSetting> {
+        let earlier = self.0.iter().take_while(|&&(other, _)| other != setting).filter(|(other, _)| other.version > 0);
+        let add_confirmation = |&(other, start): &(TimerSetting, Option<u64>)| TimerSetting {
+            is_time_confirmed: start == Some(other.get_stated_millis()),
+            ..other
+        };
+        earlier.map(add_confirmation).collect()
     }
 
     /// Makes its stated time the start of `setting`. Returns whether that has lowered its start.

@@ -26,6 +26,8 @@ pub enum Transmission {
         submission: SubmissionId,
         row_count: u64,
     },
+    /// A file's chunk whose saved cell can still arrive, and that is sent once more. It is queued while it has no submission.
+    Repeated(Option<SubmissionId>),
 }
 
 impl Transmission {
@@ -33,7 +35,7 @@ impl Transmission {
         match self {
             Self::Queued => Stage::Queued,
             Self::Submitted(_) => Stage::Submitted,
-            Self::Saved(_) => Stage::Saved,
+            Self::Saved(_) | Self::Repeated(_) => Stage::Saved,
             Self::Delivered { .. } => Stage::Delivered,
         }
     }
@@ -41,10 +43,21 @@ impl Transmission {
     pub(super) fn get_submission(self) -> Option<SubmissionId> {
         match self {
             Self::Queued => None,
+            Self::Repeated(submission) => submission,
             Self::Submitted(submission) | Self::Saved(submission) | Self::Delivered { submission, .. } => {
                 Some(submission)
             }
         }
+    }
+
+    /// Returns whether it waits to be submitted.
+    pub(super) fn is_queued(self) -> bool {
+        self.get_submission().is_none()
+    }
+
+    /// Returns the state of a queued transmission that `submission` carries.
+    pub(super) fn apply_submission(self, submission: SubmissionId) -> Self {
+        if self == Self::Repeated(None) { Self::Repeated(Some(submission)) } else { Self::Submitted(submission) }
     }
 
     /// Returns the row count of its confirmation, if it is delivered.
@@ -65,6 +78,7 @@ impl Transmission {
             (Self::Delivered { .. }, _) | (Self::Saved(_), CellOutcome::Closed) => self,
             (_, CellOutcome::Saved) => Self::Saved(submission),
             (_, CellOutcome::Delivered { row_count }) => Self::Delivered { submission, row_count },
+            (Self::Repeated(_), CellOutcome::Closed | CellOutcome::Failed) => Self::Repeated(None),
             (_, CellOutcome::Closed | CellOutcome::Failed) => Self::Queued,
         }
     }

@@ -179,7 +179,6 @@ fn stranded_text_keeps_the_state_saved() {
 }
 
 #[test]
-#[should_panic(expected = "W442")]
 fn stranded_text_keeps_the_state_saved_across_a_restart_of_its_client() {
     assert_stranded_text_is_saved(true);
 }

@@ -91,6 +91,7 @@ impl Transaction<'_> {
         let old_incoming = self.get(STREAMS, key)?.unwrap_or_default();
         let mut incoming = old_incoming.clone();
         function(self, &mut incoming)?.into_iter().try_for_each(|action| match action {
+            Action::StoreChunk { chunks, .. } if self.is_duplicate(stream.0, stream.1, chunks)? => Ok(()),
             Action::StoreChunk { chunks, index, bytes } => {
                 self.store_group_chunk(&(stream, StoredChunk { chunks, index, bytes }))
             }

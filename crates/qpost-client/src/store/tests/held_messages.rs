@@ -1,5 +1,7 @@
 //! The unsaved messages of a restored client.
 
+use qpost_messaging::conversation::Frame;
+
 use super::file_transfers::{create_random_bytes, transfer_cells};
 use super::ratchets::{create_answered_pair, restore_after_minutes};
 use super::*;
@@ -139,9 +141,7 @@ fn released_message_erases_the_parts_of_its_incomplete_original() {
     assert!(bob.update(|records| records.list_erasable(chunks::CHUNKS, ALL_KEYS)).is_empty());
 }
 
-/// Only a complete message states the identifier that it had before its release.
 #[test]
-#[should_panic(expected = "S621")]
 fn deletion_erases_the_parts_of_an_incomplete_released_duplicate() {
     let (alice, bob) = create_answered_pair();
     alice.queue_message(&bob, &create_random_text(0, 10_000));
@@ -155,4 +155,49 @@ fn deletion_erases_the_parts_of_an_incomplete_released_duplicate() {
     bob.delete_conversation(&alice);
     let stored_chunks = bob.update(|records| records.list_erasable(chunks::CHUNKS, ALL_KEYS));
     assert!(stored_chunks.is_empty(), "S621: a part of the deleted text remains");
+}
+
+/// Returns a restored sender, its recipient, and the cells of a long text: those of the original, and those of its released duplicate.
+fn create_released_duplicate() -> (Party, Party, [Vec<Cell>; 2]) {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, &create_random_text(0, 10_000));
+    let backup = alice.write_backup();
+    let original_cells = Vec::from_iter((1..10).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+    let alice = restore_after_minutes(&backup, 7, 1);
+    bob.receive_cell(&alice, &alice.send_message(&bob, "later", 10), None);
+    alice.release_messages();
+    let duplicate_cells = Vec::from_iter((11..14).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+    assert_eq!([original_cells.len(), duplicate_cells.len()], [3; 2]);
+    (alice, bob, [original_cells, duplicate_cells])
+}
+
+#[test]
+fn no_part_of_a_released_duplicate_is_stored_once_its_original_is_shown() {
+    for early_count in 0..3 {
+        let (alice, bob, [original_cells, duplicate_cells]) = create_released_duplicate();
+        let (early_cells, late_cells) = duplicate_cells.split_at(early_count);
+        early_cells.iter().chain(&original_cells).for_each(|cell| bob.receive_cell(&alice, cell, None));
+        assert_eq!(bob.list_texts().len(), 2);
+        bob.delete_conversation(&alice);
+        for cell in late_cells.iter().rev() {
+            let chunk_count = bob.update(|records| records.list_erasable(chunks::CHUNKS, ALL_KEYS)).len();
+            assert_eq!(chunk_count, 0, "S621: early_count is {early_count}");
+            bob.receive_cell(&alice, cell, None);
+        }
+        exchange_cells(&alice, &bob, 20..60);
+        assert!(bob.list_texts().is_empty() && alice.is_everything_read());
+    }
+}
+
+#[test]
+fn no_snapshot_decrypts_a_part_of_the_released_duplicate_of_a_deleted_text() {
+    let (alice, bob, [original_cells, duplicate_cells]) = create_released_duplicate();
+    original_cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+    bob.delete_conversation(&alice);
+    let cell = &duplicate_cells[0];
+    bob.receive_cell(&alice, cell, None);
+    let Ok(Frame::Message(message)) = decode(&cell.1) else { panic!("the cell has no message") };
+    let pair_key = bob.secret.derive_incoming_key(&alice.contact);
+    let mut snapshots = bob.update(|records| records.load_snapshots(alice.contact.id));
+    assert!(snapshots.iter_mut().all(|snapshot| snapshot.decrypt_message(&message, &pair_key).is_none()), "S621");
 }

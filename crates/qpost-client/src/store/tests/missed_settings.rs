@@ -70,6 +70,82 @@ fn offline_change_reaches_a_later_text_only_if_the_servers_confirm_its_time() {
     }
 }
 
+/// Queues a notice of each of `lifetimes`, 10 and 2 minutes before `setter` is online.
+fn change_settings_offline(setter: &Party, peer: &Contact, lifetimes: [Option<u32>; 2]) {
+    setter.update(|records| {
+        let online_unix_millis = records.unix_millis;
+        for (age_minutes, seconds) in [10, 2].into_iter().zip(lifetimes) {
+            records.unix_millis = online_unix_millis - 60_000 * age_minutes;
+            records.local_unix_millis = records.unix_millis;
+            records.boot_time = Some(BootTime { boot_id: 1, uptime_millis: 60_000 * (100 - age_minutes) });
+            records.change_timer_setting(peer.id, seconds)?;
+            let text = crate::erasure::format_notice(seconds);
+            records.queue_message(peer.clone(), text.clone(), &CompressedContent::from_text(&text))?;
+        }
+        records.unix_millis = online_unix_millis;
+        records.boot_time = Some(BootTime { boot_id: 1, uptime_millis: 60_000 * 100 });
+        records.date_settings(100)
+    });
+}
+
+#[test]
+fn text_between_two_offline_changes_has_the_first_lifetime_at_both_ends() {
+    for (second_lifetime, are_notices_late) in [(Some(60), false), (None, false), (Some(60), true), (None, true)] {
+        let (alice, bob) = create_online_pair();
+        let content = CompressedContent::from_text("text");
+        bob.update_at([-5; 2], |records| {
+            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
+        });
+        let cell = bob.submit_cell(95, DELIVERED).unwrap();
+        change_settings_offline(&alice, &bob.contact, [Some(120), second_lifetime]);
+        let mut cells = vec![alice.submit_cell(100, DELIVERED).unwrap()];
+        alice.receive_cell(&bob, &cell, None);
+        // This cell has the receipt.
+        cells.insert(usize::from(!are_notices_late), alice.send_message(&bob, "answer", 101));
+        cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        let lifetimes = [alice.list_lifetimes(&bob)[3], bob.list_lifetimes(&alice)[1]];
+        assert_eq!(lifetimes, [Some(120); 2], "S724: {second_lifetime:?}, are_notices_late is {are_notices_late}");
+    }
+}
+
+/// The cells of a long text have little space for the settings, and overtake the notices.
+#[test]
+fn receipt_in_a_full_cell_does_not_overtake_the_lifetime_of_its_text() {
+    for later_change_count in [1, 15] {
+        let (alice, bob) = create_online_pair();
+        alice.change_setting_offline(bob.contact.id, Some(120), [20, 0]);
+        let content = CompressedContent::from_text("text");
+        bob.update_at([-18; 2], |records| {
+            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
+        });
+        alice.receive_cell(&bob, &bob.submit_cell(82, DELIVERED).unwrap(), None);
+        for index in 0..later_change_count {
+            alice.change_setting_offline(bob.contact.id, Some(3600 + index), [16 - i64::from(index), 0]);
+        }
+        alice.queue_message(&bob, &create_random_text(0, 12_000));
+        transfer_cells(&alice, &bob, 101..140);
+        assert!(bob.is_everything_read());
+        assert_eq!(bob.list_lifetimes(&alice)[1], Some(120), "S726: later_change_count is {later_change_count}");
+    }
+}
+
+#[test]
+fn group_text_between_two_offline_changes_has_the_first_lifetime() {
+    let (parties, group) = create_group_members();
+    let [owner, writer, _] = &parties;
+    parties.iter().for_each(Party::record_round_times);
+    let content = CompressedContent::from_text("text");
+    writer.update_at([-5; 2], |records| records.queue_message(group.clone(), "text".into(), &content).map(drop));
+    change_settings_offline(owner, &group, [Some(120), Some(60)]);
+    send_group_text(&parties, (&group, 0), 100, None);
+    send_group_text(&parties, (&group, 1), 101, None);
+    for party in &parties {
+        party.update(|records| records.apply_pending_timers(&UnreadSender(None)));
+        let timer = run_call(party.client.search_messages("text", 9)).pop().unwrap().message.timer;
+        assert_eq!(timer.and_then(|timer| timer.lifetime_seconds), Some(120), "S724");
+    }
+}
+
 #[test]
 fn group_text_that_was_read_before_an_earlier_change_gets_its_lifetime() {
     let (parties, group) = create_group_members();

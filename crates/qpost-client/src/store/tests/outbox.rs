@@ -396,3 +396,103 @@ fn withheld_messages_are_reported_and_can_be_revealed() {
         [("second", 1), ("third", 0), ("late", 0)].map(|(text, count)| (text.to_owned(), count))
     );
 }
+
+#[test]
+fn cleared_replaced_or_sent_draft_is_unreadable_and_keeps_the_conversation() {
+    for new_text in [Some(""), Some("edited"), None] {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        alice.queue_message(&bob, "earlier");
+        run_call(alice.client.store_draft(bob.contact.id, "draft".into()));
+        let old_record = alice.update(|records| records.get(DRAFTS, (1, 0, 0))).unwrap();
+        match new_text {
+            Some(text) => run_call(alice.client.store_draft(bob.contact.id, text.into())),
+            None => alice.queue_message(&bob, "draft"),
+        }
+        let is_readable = alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_some();
+        assert!(!is_readable, "S721: new_text is {new_text:?}");
+        assert_eq!(run_call(alice.client.get_draft(bob.contact.id)), new_text.unwrap_or(""));
+        assert_eq!(run_call(alice.client.search_messages("earlier", 9)).len(), 1);
+    }
+}
+
+/// Releases up to 0.4.0 stored a draft under the key of its conversation.
+#[test]
+fn draft_of_an_earlier_release_outlasts_a_deletion_and_is_unreadable_once_cleared() {
+    for has_deletion in [false, true] {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        ["deleted", "earlier"].into_iter().for_each(|text| alice.queue_message(&bob, text));
+        alice.update(|records| records.insert_text(DRAFTS, (1, 0, 0), bob.contact.id, &"draft".to_owned()));
+        let old_record = alice.update(|records| records.get(DRAFTS, (1, 0, 0))).unwrap();
+        if has_deletion {
+            run_call(alice.client.delete_message(MessageReference::Outbox(0)));
+        }
+        assert_eq!(run_call(alice.client.get_draft(bob.contact.id)), "draft");
+        run_call(alice.client.store_draft(bob.contact.id, String::new()));
+        assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none(), "S721");
+        assert_eq!(run_call(alice.client.search_messages("earlier", 9)).len(), 1);
+    }
+}
+
+#[test]
+fn file_without_a_caption_keeps_the_further_recipients_unless_it_is_the_draft() {
+    for is_draft in [false, true] {
+        let (alice, bob, carol) = (Party::create(0), Party::create(1), Party::create(2));
+        [&bob, &carol].into_iter().for_each(|peer| alice.accept_contact(peer));
+        let draft = crate::Draft { text: String::new(), also_to: vec![carol.contact.id] };
+        run_call(alice.client.replace_draft(bob.contact.id, draft, crate::ExpectedDraft::default()));
+        let ids = [bob.contact.id].into_iter().chain(is_draft.then_some(carol.contact.id)).collect();
+        let file = Some(crate::NewFile { name: "map.pdf".into(), content: vec![1; 9].into() });
+        let message = crate::NewMessage::from_text(crate::Recipients::Ids(ids), "");
+        run_call(alice.client.queue_new_message(crate::NewMessage { file, is_draft, ..message }));
+        let also_to = run_call(alice.client.load_draft(bob.contact.id)).also_to;
+        assert_eq!(also_to.is_empty(), is_draft, "W722");
+    }
+}
+
+/// The first message is lost after both were saved, so the second is not delivered before the end of the block.
+#[test]
+fn block_leaves_no_undelivered_message_behind_a_held_predecessor() {
+    for (is_deleted, successor_outcome) in
+        [false, true].into_iter().flat_map(|flag| [(flag, CellOutcome::Saved), (flag, DELIVERED)])
+    {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        let [record_first, record_second] = [0, 1].map(|round| {
+            alice.queue_message(&bob, "text");
+            let (_, record_result) = take_cell(&alice, round);
+            record_result(CellOutcome::Saved);
+            record_result
+        });
+        record_first(CellOutcome::Failed);
+        record_second(successor_outcome);
+        if is_deleted {
+            run_call(alice.client.delete_message(MessageReference::Outbox(1)));
+        }
+        run_call(alice.client.set_blocked(bob.contact.id, true));
+        let status = run_call(alice.client.get_status());
+        assert_eq!((status.undelivered_message_count, status.held_message_count), (0, 1));
+    }
+}
+
+#[test]
+fn stranded_file_stays_saved_during_its_repetition_unless_that_is_lost() {
+    let (alice, bob) = super::ratchets::create_answered_pair();
+    alice.queue_file(&bob, "map.pdf", &super::file_transfers::create_random_bytes(0, 3590 - 16));
+    bob.receive_cell(&alice, &alice.submit_cell(1, DELIVERED).unwrap(), None);
+    let get_submission = |round| SubmissionId { round, client: alice.contact.id };
+    let payload = qpost_messaging::SubmittedPayload { peer: bob.contact.id, part_keys: Vec::new(), is_request: false };
+    let fail_cell =
+        |round| alice.update(|records| records.record_outcome(get_submission(round), &payload, CellOutcome::Failed));
+    let get_progress = || (alice.list_states()[0], run_call(alice.client.get_status()).queued_cell_count);
+    alice.submit_cell(2, CellOutcome::Saved).unwrap();
+    alice.update(|records| records.repeat_saved_parts(get_submission(2), bob.contact.id, true));
+    fail_cell(2);
+    assert_eq!(get_progress(), (MessageState::Saved, 1), "W442");
+    alice.submit_cell(3, CellOutcome::Failed).unwrap();
+    assert_eq!(get_progress(), (MessageState::Saved, 1), "W442");
+    alice.submit_cell(4, CellOutcome::Saved).unwrap();
+    assert_eq!(get_progress(), (MessageState::Saved, 0));
+    fail_cell(4);
+    assert_eq!(get_progress(), (MessageState::Resending, 1));
+    exchange_cells(&alice, &bob, 5..40);
+    assert!(bob.get_last_file().is_complete && alice.is_everything_read());
+}

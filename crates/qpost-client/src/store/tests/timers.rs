@@ -166,6 +166,26 @@ fn correction_of_a_fast_clock_within_one_boot_changes_no_timer() {
 }
 
 #[test]
+fn correction_of_several_forward_steps_changes_no_timer_that_started_between_them() {
+    for (first_error, second_error) in [(10, 20), (25, 50), (40, 45), (5, 50)] {
+        let bob = create_recipient();
+        let update_at = |minute: i64, error_minutes: i64, function: fn(&mut Transaction) -> Result<()>| {
+            bob.update_at([minute + error_minutes; 2], |records| {
+                records.boot_time = Some(qpost_runtime::BootTime { boot_id: 1, uptime_millis: 60_000 * minute as u64 });
+                records.erase_expired_messages().and_then(|()| function(records))
+            });
+            bob.list_texts().len()
+        };
+        update_at(0, 0, |records| records.synchronize_timer_clock(records.unix_millis));
+        update_at(1, first_error, |records| records.start_shown_timer(1, false));
+        update_at(2, second_error, |_| Ok(()));
+        update_at(12, 0, |records| records.synchronize_timer_clock(records.unix_millis));
+        let counts = [60, 62].map(|minute| update_at(minute, 0, |_| Ok(())));
+        assert_eq!(counts, [1, 0], "S723: the errors are {first_error} and {second_error} minutes");
+    }
+}
+
+#[test]
 fn step_back_prolongs_no_timer_beside_a_longer_one() {
     let (bob, carol) = (create_recipient(), Party::create(2));
     carol.accept_contact(&bob);
@@ -378,6 +398,28 @@ fn message_that_has_disappeared_is_resent_after_a_restore_and_its_state_is_known
     exchange_cells(&alice, &bob, 50..90);
     assert_eq!(bob.list_texts(), ["expired unread"], "L462");
     assert_eq!(run_call(alice.client.get_message_state(1)), MessageState::Read, "W466");
+}
+
+#[test]
+fn delivered_message_that_is_erased_after_a_restore_is_resent() {
+    for (is_deleted, has_file) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (alice, bob) = create_timed_pair();
+        exchange_cells(&alice, &bob, 10..30);
+        match has_file {
+            true => _ = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 9000)),
+            false => alice.queue_message(&bob, "caption"),
+        }
+        (30..40).for_each(|round| _ = alice.submit_cell(round, DELIVERED));
+        let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+        if is_deleted {
+            alice.delete_conversation(&bob);
+        }
+        assert_eq!(alice.expire_messages(70), (0, 0));
+        run_timeouts(&alice, 41..60).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        exchange_cells(&alice, &bob, 60..150);
+        assert_eq!(bob.list_texts(), ["caption"], "L725: is_deleted is {is_deleted}, has_file is {has_file}");
+        assert!(!has_file || bob.get_last_file().is_complete);
+    }
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Transfer {
     }
 
     fn find_queued_index(&self) -> Option<usize> {
-        self.chunks.iter().position(|&chunk| chunk == Transmission::Queued)
+        self.chunks.iter().position(|chunk| chunk.is_queued())
     }
 
     /// Returns whether the rest of the file is still to be delivered in `round`, although its first chunks may have expired. A
@@ -214,7 +214,7 @@ impl OutgoingFiles {
     pub fn list_progress(&self) -> Vec<FileProgress> {
         let is_stalled = self.iter_window().all(|(_, transfer)| transfer.get_state() == MessageState::Delivered);
         let get_progress = |(&id, transfer): (_, &Transfer)| {
-            let queued_chunk_count = transfer.chunks.iter().filter(|&&chunk| chunk == Transmission::Queued).count();
+            let queued_chunk_count = transfer.chunks.iter().filter(|chunk| chunk.is_queued()).count();
             FileProgress {
                 id,
                 outbox_id: transfer.outbox_id,
@@ -265,8 +265,16 @@ impl OutgoingFiles {
         let Some(chunk) = chunk.filter(|chunk| self.find_next_chunk() == Some((chunk.id, chunk.index))) else { return };
         let (id, index) = (chunk.id, usize::from(chunk.index));
         if let Some(transfer) = self.transfers.get_mut(&id).filter(|_| list.try_push_item(FileItem::Chunk(chunk))) {
-            transfer.chunks[index] = Transmission::Submitted(submission);
+            transfer.chunks[index] = transfer.chunks[index].apply_submission(submission);
             transfer.record_exposure(index + 1 == transfer.chunks.len());
+        }
+    }
+
+    /// Sends the saved chunk of `submission` once more, although it can still arrive. Its file stays saved.
+    pub fn handle_repetition(&mut self, submission: SubmissionId) {
+        let chunks = self.transfers.values_mut().flat_map(|transfer| &mut transfer.chunks);
+        for chunk in chunks.filter(|chunk| **chunk == Transmission::Saved(submission)) {
+            *chunk = Transmission::Repeated(None);
         }
     }
 
@@ -312,7 +320,9 @@ impl OutgoingFiles {
         for (index, chunk) in (0..).zip(&mut transfer.chunks) {
             match (*chunk, stored_indices.contains(&index)) {
                 // No rollback concerns a chunk that has been fetched.
-                (Transmission::Queued, true) => *chunk = Transmission::Delivered { submission: query, row_count: 0 },
+                (Transmission::Queued | Transmission::Repeated(None), true) => {
+                    *chunk = Transmission::Delivered { submission: query, row_count: 0 }
+                }
                 (Transmission::Delivered { submission, .. }, false)
                     if submission.round < query_round && is_rule_enabled!(ResendMissingChunks) =>
                 {

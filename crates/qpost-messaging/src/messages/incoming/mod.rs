@@ -45,10 +45,17 @@ pub struct ChunkSet {
     pub sealing: Sealing,
 }
 
+impl ChunkSet {
+    /// Returns the first identifier of the message, which its released duplicates share.
+    pub fn get_original_id(self) -> MessageId {
+        self.sealing.find_original_id().unwrap_or(self.id)
+    }
+}
+
 /// A change that the caller must make to its tables.
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Action {
-    /// Store `bytes` under `chunks` and `index`.
+    /// Store `bytes` under `chunks` and `index`, unless a message with the same original identifier has been shown.
     StoreChunk { chunks: ChunkSet, index: u16, bytes: Vec<u8> },
     /// Remove these chunks.
     DiscardChunks(ChunkSet),
@@ -133,6 +140,17 @@ impl Incoming {
             .extract_if(.., |chunks, _| chunks.id == id)
             .map(|(chunks, _)| Action::DiscardChunks(chunks))
             .collect()
+    }
+
+    /// Removes the chunks of the buffered duplicates of the `shown` messages. Those keep their turn and get a receipt.
+    fn discard_duplicate_chunks(&self, shown: &[ShownMessage]) -> Vec<Action> {
+        if shown.is_empty() || !is_rule_enabled!(DropReleasedDuplicate) || !is_rule_enabled!(DropRepeatedMessage) {
+            return Vec::new();
+        }
+        let original_ids = BTreeSet::from_iter(shown.iter().map(|message| message.chunks.get_original_id()));
+        let complete = self.complete.iter().map(|(&id, message)| ChunkSet { id, sealing: message.sealing });
+        let buffered = self.partial.keys().copied().chain(complete);
+        buffered.filter(|chunks| original_ids.contains(&chunks.get_original_id())).map(Action::DiscardChunks).collect()
     }
 
     /// Returns whether a message waits for a part or a predecessor.

@@ -192,6 +192,7 @@ impl Incoming {
         for header in self.complete.values_mut().map(|message| &mut message.header).chain(partial_headers) {
             header.missing_id.take_if(|id| shown_ids.contains(id));
         }
+        actions.extend(self.discard_duplicate_chunks(&messages));
         (messages, actions)
     }
 }

@@ -104,7 +104,18 @@ impl Outgoing {
 
     /// Appends `sealed`, whose `id` satisfies [`Self::can_append_id`].
     pub fn handle_new_message(&mut self, id: MessageId, outbox_id: u64, sent_unix_millis: u64, sealed: &SealedMessage) {
-        let layout = sealed.get_layout();
+        self.handle_released_message((id, None), outbox_id, sent_unix_millis, sealed);
+    }
+
+    /// Like [`Self::handle_new_message`], for a message that may have arrived under `original_id`.
+    pub fn handle_released_message(
+        &mut self,
+        (id, original_id): (MessageId, Option<MessageId>),
+        outbox_id: u64,
+        sent_unix_millis: u64,
+        sealed: &SealedMessage,
+    ) {
+        let layout = sealed.get_layout().with_original_id(original_id.filter(|&original_id| original_id != id));
         let message = UnconfirmedMessage {
             outbox_id: Some(outbox_id),
             header: HeaderState::Unsent { sent_unix_millis },

@@ -33,7 +33,7 @@ impl Outgoing {
             };
             let plan_part = |index: usize| {
                 let header_bytes = if index + 1 == message.parts.len() { header_bytes } else { 0 };
-                let byte_count = PART_OVERHEAD_BYTES + header_bytes + message.layout.get_chunk_range(index).len();
+                let byte_count = PART_OVERHEAD_BYTES + header_bytes + message.layout.count_part_bytes(index);
                 if byte_count > free_bytes {
                     (cell_index, free_bytes) = (cell_index + 1, PART_CAPACITY_BYTES);
                 }
@@ -70,8 +70,9 @@ impl Outgoing {
 
     /// Queues all parts of the required message `id` if `sealed` is not the sealing of its earlier parts.
     pub fn handle_sealed_message(&mut self, id: MessageId, sealed: &SealedMessage) {
-        let layout = sealed.get_layout();
-        if let Some(message) = self.messages.get_mut(&id).filter(|message| message.layout != layout) {
+        let Some(message) = self.messages.get_mut(&id) else { return };
+        let layout = sealed.get_layout().with_original_id(message.layout.sealing.find_original_id());
+        if message.layout != layout {
             (message.layout, message.parts) = (layout, vec![Transmission::Queued; layout.count_parts()]);
             message.lost_parts.clear();
         }

@@ -60,9 +60,7 @@ impl Simulation<'_> {
     pub fn record_holds(&mut self, side: usize) {
         for (&index, sent) in self.logs[side].sent.iter_mut().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted) {
             sent.is_held = true;
-            if !std::mem::replace(&mut self.texts[index].is_held, true) {
-                self.texts[index].held_cells.push(self.network.cells.len()..usize::MAX);
-            }
+            self.texts[index].is_held = true;
             self.texts[index].vacated_ranks.insert(sent.rank);
         }
     }
@@ -80,8 +78,6 @@ impl Simulation<'_> {
         }
         for (&index, sent) in &mut self.logs[side].sent {
             (sent.is_held, self.texts[index].is_held) = (false, false);
-            let held_cells = self.texts[index].held_cells.last_mut();
-            held_cells.into_iter().for_each(|cells| cells.end = cells.end.min(self.network.cells.len()));
         }
         Ok(())
     }

@@ -102,8 +102,6 @@ pub struct Text {
     pub rank: usize,
     /// The number of cells before each of its releases.
     pub release_cell_counts: Vec<usize>,
-    /// The cells that were submitted while it was held. The last range of a held text has no end.
-    pub held_cells: Vec<std::ops::Range<usize>>,
     pub cannot_arrive: bool,
     pub was_suspended: bool,
     pub was_shown: bool,
@@ -118,6 +116,8 @@ pub struct SentText {
     pub was_saved: bool,
     pub is_confirmed: bool,
     pub is_deleted: bool,
+    /// Whether it was deleted in the backup or the copy that has been restored.
+    pub is_deleted_in_image: bool,
     pub is_held: bool,
     /// Whether a copy of the disk had it. Such a client does not know that it is restored.
     pub is_copied: bool,
@@ -137,8 +137,6 @@ pub struct ShownText {
     missing_count: u64,
     /// Whether a timeout or the user has ended a wait.
     is_forced: bool,
-    /// Whether a fetched cell of it was submitted during the hold of an earlier text that is released now, which its header then does not count.
-    omits_held_text: bool,
     first_row: usize,
 }
 
@@ -266,12 +264,7 @@ impl Simulation<'_> {
             let first_row = *self.logs[side].fetched[&index].rows.keys().next().unwrap();
             self.print_trace(side, format_args!("shows text {index} with missing_count {missing_count}"));
             let ranks = self.logs[side].fetched[&index].get_rank_bounds();
-            let earlier = self.texts.iter().filter(|text| text.sender != side && text.rank < ranks[0]);
-            let omits_held_text = earlier.flat_map(|text| &text.held_cells).any(|cells| {
-                let is_submitted = |&row: &usize| cells.contains(&self.network.rows[row].cell_index);
-                cells.end < usize::MAX && self.logs[side].fetched[&index].rows.keys().any(is_submitted)
-            });
-            let shown = ShownText { index, ranks, omits_held_text, missing_count, is_forced, first_row };
+            let shown = ShownText { index, ranks, missing_count, is_forced, first_row };
             self.check_invariant(Invariant::AtMostOnce, !self.logs[side].is_shown(index));
             self.check_invariant(Invariant::TrueCancellation, !self.texts[index].cannot_arrive);
             match self.logs[side].shown.iter().find(|other| other.ranks[0] > ranks[1]) {
@@ -301,7 +294,6 @@ impl Simulation<'_> {
         self.check_invariant(
             Invariant::LateOnlyAfterGap,
             follows_gap
-                || successor.omits_held_text
                 || self.is_restored[1 - side]
                 || self.texts[shown.index].vacated_ranks.contains(&shown.ranks[0]),
         );
@@ -309,7 +301,7 @@ impl Simulation<'_> {
 
     fn check_newest_text(&self, side: usize, shown: &ShownText) {
         let (log, sender) = (&self.logs[side], 1 - side);
-        if self.is_restored[sender] || shown.omits_held_text || !self.is_in_order(shown.index, shown.ranks) {
+        if self.is_restored[sender] || !self.is_in_order(shown.index, shown.ranks) {
             return;
         }
         let skips_complete_text = self.iter_withheld(side).any(|(index, _)| self.texts[index].rank < shown.ranks[0]);
@@ -319,8 +311,7 @@ impl Simulation<'_> {
         let skipped = Vec::from_iter(skipped);
         let is_awaited = |index: &usize| self.unconfirmed[sender].contains(index) && !self.texts[*index].was_suspended;
         self.check_invariant(Invariant::WaitsForResend, shown.is_forced || !skipped.iter().any(is_awaited));
-        let has_cancelled_text =
-            log.shown.iter().any(|other| other.omits_held_text || !self.is_in_order(other.index, other.ranks));
+        let has_cancelled_text = log.shown.iter().any(|other| !self.is_in_order(other.index, other.ranks));
         self.check_invariant(
             Invariant::ExactMissingCount,
             has_cancelled_text || shown.missing_count == skipped.len() as u64,
@@ -407,11 +398,11 @@ impl Simulation<'_> {
     }
 
     pub fn check_losses(&self) {
-        for (side, log) in self.logs.iter().enumerate() {
+        for log in &self.logs {
             for (&index, sent) in &log.sent {
                 let text = &self.texts[index];
                 let is_abandoned =
-                    sent.is_deleted && (self.is_restored[side] || text.header_rounds.len() >= DELETED_COPY_COUNT);
+                    sent.is_deleted && (sent.is_deleted_in_image || text.header_rounds.len() >= DELETED_COPY_COUNT);
                 self.check_invariant(Invariant::NoLoss, text.was_shown || is_abandoned);
             }
         }

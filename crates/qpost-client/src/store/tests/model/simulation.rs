@@ -252,6 +252,7 @@ impl<'a> Simulation<'a> {
                 });
                 (self.logs[side], self.is_restored[side]) = (log.clone(), true);
                 self.logs[side].sent.keys().for_each(|&index| self.texts[index].cannot_arrive = false);
+                self.logs[side].sent.values_mut().for_each(|sent| sent.is_deleted_in_image = sent.is_deleted);
                 self.record_file_restore(side);
                 if !is_rolled_back {
                     self.record_holds(side);
@@ -555,12 +556,8 @@ impl<'a> Simulation<'a> {
             indices.all(|index| !exported.contains(&self.texts[index].content)),
         );
         for chunk in records.list_erasable(chunks::CHUNKS, ALL_KEYS)? {
-            // S621: only a complete message states its original identifier.
-            let (index, rank) =
-                (self.text_indices[&(1 - side, chunk.chunks.id)], self.ranks[&(1 - side, chunk.chunks.id)]);
-            let is_earlier = |(key, &other): (_, &usize)| other == index && self.ranks[key] < rank;
-            let is_renamed = self.text_indices.iter().any(is_earlier) && log.fetched[&index].ranks.len() > 1;
-            self.check_invariant(Invariant::DeletedTextIsErased, !log.is_shown(index) || is_renamed);
+            let index = self.text_indices[&(1 - side, chunk.chunks.id)];
+            self.check_invariant(Invariant::DeletedTextIsErased, !log.is_shown(index));
         }
         let ratchets = [
             vec![records.load_ratchet(peer.id)?],
