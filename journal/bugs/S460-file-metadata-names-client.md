@@ -18,3 +18,5 @@ files' times would have left their change times, and those after a crash.
 **Cost.** The reserve grows by the directory's length and up to 64 KiB. Send times are random instead of evenly spaced.
 
 **Limit.** The files show when the client was created and when it last ran, and servers see who joins, sends and leaves when.
+
+**The finder's script** counts three right guesses of five as the bug. Random send times give that with a calculated probability of 1.6%. It failed in 1 of 13 runs.

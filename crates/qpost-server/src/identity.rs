@@ -3,7 +3,7 @@
 use qpost_net::Credentials;
 use qpost_protocol::admission::{Endpoint, Genesis, MAX_NAME_BYTES, ServerAdmission};
 use qpost_protocol::chain::Checkpoint;
-use qpost_protocol::codec::{DecodeError, decode_record};
+use qpost_protocol::codec::{DecodeError, decode_record, encode_record};
 use qpost_protocol::delegation::{Delegation, ServerCredential, SlotInvitation};
 use qpost_protocol::keys::{IdentitySeed, NetworkId, Signed};
 use qpost_runtime::{Disk, Environment};
@@ -64,18 +64,21 @@ impl Identity {
     }
 
     pub fn write_identity(&self, environment: &Environment, slot: Option<&SlotInvitation>) -> Result<(), ServerError> {
-        let Some(slot) = slot else { return write_record(&*environment.disk, IDENTITY_FILE, IDENTITY_VERSION, self) };
+        let Some(slot) = slot else {
+            return Self { delegation: None, ..self.clone() }.write_identity_file(environment);
+        };
         let delegation = slot.assign_slot(&self.admission, environment.clock.get_unix_millis());
         write_record(&*environment.disk, DELEGATION_FILE, DELEGATION_VERSION, &delegation)?;
         Self { delegation: Some(delegation), ..self.clone() }.write_identity_file(environment)
     }
 
-    /// Stores the identity with its present delegation.
+    /// Stores the identity with its present delegation. It follows a symbolic link, so that the keys stay on their volume.
     pub fn write_identity_file(&self, environment: &Environment) -> Result<(), ServerError> {
-        if self.delegation.is_none() {
-            return self.write_identity(environment, None);
-        }
-        write_record(&*environment.disk, IDENTITY_FILE, DELEGATED_IDENTITY_VERSION, &(self, &self.delegation))
+        let record = match self.delegation {
+            None => encode_record(IDENTITY_VERSION, self),
+            Some(_) => encode_record(DELEGATED_IDENTITY_VERSION, &(self, &self.delegation)),
+        };
+        Ok(environment.disk.replace_link_target(IDENTITY_FILE, &record)?)
     }
 
     pub fn build_credential(&self) -> Box<ServerCredential> {

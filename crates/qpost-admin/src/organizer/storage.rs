@@ -51,7 +51,7 @@ fn migrate_parameters(parameters: Option<Parameters>) -> Registry {
 }
 
 fn write_record<T: Serialize>(environment: &Environment, name: &str, version: u8, value: &T) -> Result<(), AdminError> {
-    environment.disk.replace_file(name, &encode_record(version, value)).with_operation(format!("write {name}"))
+    environment.disk.replace_link_target(name, &encode_record(version, value)).with_operation(format!("write {name}"))
 }
 
 fn read_file(environment: &Environment, name: &str) -> Result<Option<Vec<u8>>, AdminError> {

@@ -129,6 +129,20 @@ fn run_operation<T>(verb: &str, path: &Path, operation: impl FnOnce(&Path) -> io
     operation(path).map_err(|error| add_context(error, format_args!("cannot {verb} {}", path.display())))
 }
 
+fn replace_path(path: &Path, content: &[u8]) -> io::Result<()> {
+    create_directory(get_parent(path))?;
+    let mut temporary = tempfile::Builder::new()
+        .prefix(&get_temporary_prefix(path))
+        .rand_bytes(TEMPORARY_SUFFIX_BYTES)
+        .tempfile_in(get_parent(path))?;
+    temporary.write_all(content)?;
+    temporary.as_file().sync_all()?;
+    // On Windows, `persist` cannot replace a file that is open.
+    let temporary_path = temporary.into_temp_path().keep()?;
+    fs::rename(&temporary_path, path).inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
+    sync_parent(path)
+}
+
 pub(super) fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -214,18 +228,13 @@ impl Disk for DirectoryDisk {
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        self.run_on_file("write", name, |path| {
-            create_directory(get_parent(path))?;
-            let mut temporary = tempfile::Builder::new()
-                .prefix(&get_temporary_prefix(path))
-                .rand_bytes(TEMPORARY_SUFFIX_BYTES)
-                .tempfile_in(get_parent(path))?;
-            temporary.write_all(content)?;
-            temporary.as_file().sync_all()?;
-            // On Windows, `persist` cannot replace a file that is open.
-            let temporary_path = temporary.into_temp_path().keep()?;
-            fs::rename(&temporary_path, path).inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
-            sync_parent(path)
+        self.run_on_file("write", name, |path| replace_path(path, content))
+    }
+
+    fn replace_link_target(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.run_on_file("write", name, |path| match path.is_symlink() {
+            true => replace_path(&path.canonicalize()?, content),
+            false => replace_path(path, content),
         })
     }
 

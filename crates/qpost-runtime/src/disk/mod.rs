@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync {
     /// Atomically creates or replaces file `name`. Open handles keep the old file.
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()>;
 
+    /// Like [`Self::replace_file`], but a symbolic link stays, and its target is replaced.
+    fn replace_link_target(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.replace_file(name, content)
+    }
+
     /// Like [`Self::replace_file`], and then overwrites the old file with zeros. One that cannot be written fails before any change.
     fn replace_and_erase_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         replace_and_erase_open_file(self, name, content)

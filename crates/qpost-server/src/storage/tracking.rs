@@ -47,6 +47,10 @@ impl Disk for TrackedDisk {
         self.1.record_result(name, self.0.replace_file(name, content))
     }
 
+    fn replace_link_target(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.1.record_result(name, self.0.replace_link_target(name, content))
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.1.record_result(name, self.0.remove_file(name))
     }

@@ -157,3 +157,23 @@ fn restart_below_the_size_of_an_operator_needs_consent() {
     run_qpost(root, &format!("{command} --trust-large-operators"));
     run_qpost(root, "network submit order.txt");
 }
+
+#[test]
+fn linked_identity_and_registry_are_rewritten_at_their_targets() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    run_qpost(root, "network create --dir organizer");
+    run_qpost(root, "network invite-operator --dir organizer --operator operator0 --servers 2 --output grant0.txt");
+    init_server(root, 0, 7400, "");
+    for (name, command) in [
+        ("0/identity.key", "server set-address --dir 0 --address 127.0.0.1:7401 grant0.txt"),
+        ("organizer/registry.bin", "network invite-operator --dir organizer --operator operator1 --servers 2"),
+    ] {
+        let (link, target) = (root.join(name), root.join("target"));
+        fs::rename(&link, &target).unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        let old_content = fs::read(&target).unwrap();
+        run_qpost(root, command);
+        assert!(link.is_symlink() && fs::read(&target).unwrap() != old_content, "S798: name is {name}");
+    }
+}
