@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use qpost_field::dense;
 use qpost_protocol::code::Code;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
-use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_RESHARE_ROUNDS, get_degree};
+use qpost_protocol::parameters::{
+    BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_RESHARE_ROUNDS, derive_partition_count, get_degree,
+};
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
 use crate::coin::CHALLENGE_COUNT;
@@ -255,7 +257,7 @@ impl Traffic {
         let cells = self.describe_product([striped_planes, block_count, striped_size], lanes.body);
         let entries = self.describe_factor([2, block_count, plane_count], lanes.body);
         let mailboxes = self.add_addresses([block_count, plane_count], client_capacity);
-        self.add_dealings(Step::Results, &[cells, entries, mailboxes]);
+        self.add_dealings(Step::Results, &[&[cells, entries], &mailboxes[..]].concat());
         let sum_count = if self.keeps_mailboxes { 1 } else { 4 } * MAILBOX_ELEMENTS;
         let first_factors = [plane_count, block_count];
         let products = [first_factors, first_factors, [block_count, striped_size], [block_count, plane_count]];
@@ -270,11 +272,12 @@ impl Traffic {
         (self.layer_count, self.opening_count) = (self.layer_count + 5, self.opening_count + 3);
     }
 
-    /// Adds the layer of the addresses, and describes the transposition of the mailboxes.
-    fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) -> Transposition {
+    /// Adds the layer of the addresses, and describes the transpositions of the mailboxes.
+    fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) -> Vec<Transposition> {
         let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
         let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
-        let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
+        let sum_set = SumSet::from_partition_count(derive_partition_count(client_count, self.threshold));
+        let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set };
         let inputs = DeliveryInputs {
             client_count,
             digits,
@@ -291,11 +294,15 @@ impl Traffic {
         });
         let mut sources =
             get_merged_layout(sides).filter(|_| delivery.is_merged).map_or(sides.into(), |layout| vec![layout]);
-        sources.extend(
-            inputs.previous.map(|_| self.get_layout([high_count * low_count, area, MAILBOX_ELEMENTS], lanes.mailbox)),
-        );
+        let rectangle_count = high_count * low_count;
+        let previous_planes = inputs.previous.map(|_| sum_set.count_segments() * rectangle_count);
+        sources.extend(previous_planes.map(|count| self.get_layout([count, area, MAILBOX_ELEMENTS], lanes.mailbox)));
         let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
         self.add_dealings(Step::Addresses, &Vec::from_iter(sources.into_iter().map(describe_source)));
-        self.describe_product([high_count * low_count, MAILBOX_ELEMENTS, area], lanes.mailbox)
+        let idle_planes = previous_planes.map(|count| count - rectangle_count).filter(|&count| count > 0);
+        let idle = idle_planes.map(|count| self.describe_factor([count, MAILBOX_ELEMENTS, area], lanes.mailbox));
+        std::iter::once(self.describe_product([rectangle_count, MAILBOX_ELEMENTS, area], lanes.mailbox))
+            .chain(idle)
+            .collect()
     }
 }

@@ -1,6 +1,9 @@
 //! A mailbox: two families of power sums, each weighted by the position elements of a client's cells.
 //!
 //! The locators of the *sender sums* name a sending mailbox, and those of the *cell sums* a submission.
+//!
+//! Servers can store a mailbox as the sum of several *partitions*, to which the commits deliver in turn. The cell sums of each
+//! decode as many cells as those of the whole mailbox.
 
 use std::ops::Range;
 
@@ -32,22 +35,60 @@ pub enum SumSet {
     All,
     /// Those of a mailbox of protocol 3. All others are zero.
     Legacy,
+    /// All sums of each of this many partitions. Only a stored sharing has it.
+    Partitions(u8),
+    /// All sums, and then those of the partition with this index. Only a reply has it.
+    AllAndPartition(u8),
 }
 
 impl SumSet {
-    /// Returns the indices of the sums in a mailbox.
+    /// Returns the set that servers store for a mailbox of `partition_count` partitions.
+    pub fn from_partition_count(partition_count: u8) -> Self {
+        if partition_count > 1 { Self::Partitions(partition_count) } else { Self::All }
+    }
+
+    /// Returns the set of a reply in `round` from a stored sharing of this set. The partitions take turns, so the reply to
+    /// every fetch with `has_all_sums` has the same one.
+    pub fn choose_reply_set(self, has_all_sums: bool, round: Round) -> Self {
+        match self {
+            Self::All | Self::Partitions(_) if !has_all_sums => Self::Short,
+            Self::Partitions(count) => Self::AllAndPartition((round % Round::from(count.max(1))) as u8),
+            _ => self,
+        }
+    }
+
+    /// Returns the number of *segments*, each of which has the sums of [`Self::get_indices`] and starts a row of its own.
+    pub fn count_segments(self) -> usize {
+        match self {
+            Self::Short | Self::All | Self::Legacy => 1,
+            Self::Partitions(count) => count.into(),
+            Self::AllAndPartition(_) => 2,
+        }
+    }
+
+    /// Returns the rows of a sharing with `lanes`.
+    pub fn count_rows(self, lanes: usize) -> usize {
+        self.count_segments() * self.get_indices().len().div_ceil(lanes)
+    }
+
+    /// Returns the indices of a segment's sums in a mailbox.
     pub fn get_indices(self) -> Range<usize> {
         match self {
             Self::Short => 0..2 * SENDER_SUMS.end,
-            Self::All => 0..MAILBOX_ELEMENTS,
+            Self::All | Self::Partitions(_) | Self::AllAndPartition(_) => 0..MAILBOX_ELEMENTS,
             Self::Legacy => legacy::POWER_SUMS,
         }
     }
 
-    /// Returns the prefix of a mailbox that the `sums` of this set determine.
+    /// Returns the prefix of a mailbox that the `sums` of this set determine, followed by its partition if it has one.
     pub(crate) fn expand_sums(self, sums: Vec<Fp>) -> Vec<Fp> {
         if self == Self::Legacy { legacy::convert_sums(&sums) } else { sums }
     }
+}
+
+/// Returns the partition to which a commit delivers if `first_line` is its first line of the sender table.
+pub fn get_partition_index(first_line: u64, partition_count: u8) -> u8 {
+    (first_line % u64::from(partition_count)) as u8
 }
 
 /// Returns the locator of `sender` in the sender sums.
@@ -116,6 +157,14 @@ mod tests {
         let mut cells = Vec::from_iter((0..sender_count * round_count).map(create_cell));
         cells.sort_by_key(|cell| cell.id);
         cells
+    }
+
+    #[test]
+    fn mailboxes_have_partitions_only_if_a_search_is_too_slow_and_the_servers_can_reshare_them() {
+        let sizes =
+            [(5000, 100), (6552, 100), (6553, 100), (65_536, 200), (10_000, 20), (11_000, 20), (7000, 2), (7000, 0)];
+        let counts = sizes.map(|(capacity, threshold)| crate::parameters::derive_partition_count(capacity, threshold));
+        assert_eq!(counts, [1, 1, 7, 7, 7, 1, 1, 1]);
     }
 
     #[test]

@@ -237,9 +237,29 @@ pub fn get_max_client_capacity(server_count: usize) -> usize {
 pub fn derive_capacity_limit(server_count: usize, threshold: usize) -> usize {
     const MAX_DEALT_BYTES: usize = 627 << 20;
     const MAX_SNAPSHOT_CLIENTS: usize = 1 << 16;
+    (MAX_DEALT_BYTES / count_dealt_mailbox_bytes(server_count, threshold)).min(MAX_SNAPSHOT_CLIENTS)
+}
+
+/// Returns the bytes that a server deals to all others for one mailbox, or for one of its partitions.
+fn count_dealt_mailbox_bytes(server_count: usize, threshold: usize) -> usize {
     let lanes = get_checked_lanes(server_count, threshold);
-    let mailbox_bytes = (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes);
-    (MAX_DEALT_BYTES / mailbox_bytes).min(MAX_SNAPSHOT_CLIENTS)
+    (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes)
+}
+
+/// Returns the [partitions](crate::mailbox) of each mailbox. It has several if a search of all `client_capacity` senders is
+/// slower than their lines expire, unless the servers of `threshold` are too few to reshare those.
+pub fn derive_partition_count(client_capacity: usize, threshold: usize) -> u8 {
+    /// The senders whose tags in one line the six polls of a round return.
+    const MAX_SEARCHED_SENDERS: usize = 6552;
+    /// It divides neither the rounds between two replies with all sums, nor those of an hour or a day.
+    const PARTITION_COUNT: u8 = 7;
+    const MAX_DEALT_BYTES: usize = 150 << 20;
+    let mailbox_bytes = usize::from(PARTITION_COUNT) * count_dealt_mailbox_bytes(5 * threshold, threshold);
+    if (MAX_SEARCHED_SENDERS + 1..=MAX_DEALT_BYTES / mailbox_bytes).contains(&client_capacity) {
+        PARTITION_COUNT
+    } else {
+        1
+    }
 }
 
 /// Returns the most mailboxes with which an order may change `old_threshold` to `threshold`. The `old_capacity` may

@@ -158,7 +158,7 @@ pub(super) fn predict_cost(parameters: &Parameters, scheme: FetchScheme, presenc
         ("framing", 2.0 * (member_count + 1.0) * MESSAGE_OVERHEAD_BYTES),
     ];
     let mut steps = StepBytes { server: server_steps, client: client_steps };
-    add_fetch_steps(&mut steps, reads, &fetches);
+    add_fetch_steps(&mut steps, parameters, reads, &fetches);
     let (server, client) = (ByteBreakdown::from_steps(&steps.server), ByteBreakdown::from_steps(&steps.client));
     let dealt_bytes = traffic.share_bytes.values().sum::<usize>() as f64;
     let light_fraction = usage.slow_fraction.min(threshold as f64 / servers);

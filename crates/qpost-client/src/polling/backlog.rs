@@ -252,6 +252,9 @@ impl Backlog {
                 return MailboxHealth::Overflow;
             }
         }
+        if let Some(terms) = snapshot.advance_partition(reading) {
+            self.search_gaps(|gap| if gap.mailbox == mailbox { gap.record_partition(&terms) } else { Vec::new() });
+        }
         while self.cells.len() > MAX_PENDING_CELLS
             && let Some((sender, first_row)) = self.cells.remove_largest_sender()
         {

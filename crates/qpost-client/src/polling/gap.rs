@@ -2,7 +2,7 @@
 //!
 //! Every reading starts as a gap, which ends at once if its cell sums decode. Otherwise the sender sums give each sender's
 //! *residual*: the sum of its unknown positions. The gap then searches the pages of those senders, or of all if they are too
-//! many, and subtracts what it finds. A sender is finished once its residual is zero, or its pages are confirmed.
+//! many, and subtracts what it finds there or in a partition of the mailbox. A sender is finished once its residual is zero, or its pages are confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -128,6 +128,11 @@ pub fn list_covered_blocks(
 }
 
 impl Difference {
+    /// Returns whether no earlier round has the locator of `term`. Otherwise its value may be the sum of two cells.
+    fn has_unique_locator(&self, term: CellTerm) -> bool {
+        term.id.round < self.first_round.saturating_sub(MAX_PENDING_ROUNDS) + LOCATOR_ROUND_PERIOD
+    }
+
     /// Returns the terms of the cell sums, if they decode. It then moves the legacy cells to `index_search`.
     fn decode_terms(&mut self, last_round: Round, index_search: &mut IndexSearch) -> Option<Vec<CellTerm>> {
         let subtract_terms = |terms: &[CellTerm]| {
@@ -261,9 +266,7 @@ impl Gap {
         let (mut cells, mut subtracted) =
             (Vec::from_iter(self.index_search.resolve_sums().map(CellKey::from)), Vec::new());
         for term in terms.into_iter().flatten() {
-            // The value may be the sum of two cells if an earlier round has the same locator.
-            let end_round = difference.first_round.saturating_sub(MAX_PENDING_ROUNDS) + LOCATOR_ROUND_PERIOD;
-            let is_single = term.id.round < end_round;
+            let is_single = difference.has_unique_locator(term);
             let is_earlier =
                 Position::from_element(term.value, self.rows.end).is_some_and(|cell| cell.row < self.rows.start);
             subtracted.extend((is_single && is_earlier).then(|| term.negate_value()));
@@ -478,10 +481,29 @@ impl Gap {
                 }
             }
         }
-        if let Some(difference) = self.difference.as_mut().filter(|_| !subtracted.is_empty()) {
-            add_cells(&mut difference.sums.0, subtracted.into_iter());
-            cells.extend(self.resolve_sums());
-        }
+        cells.extend(self.subtract_terms(subtracted));
         cells
+    }
+
+    /// Takes those of the `terms` of a partition that are in the gap, and returns the new cells.
+    pub fn record_partition(&mut self, terms: &[CellTerm]) -> Vec<CellKey> {
+        let (mut cells, mut subtracted) = (Vec::new(), Vec::new());
+        for &term in terms {
+            if self.open_senders.contains(term.id.client) && self.rounds.contains(&term.id.round) {
+                let is_single = self.difference.as_ref().is_some_and(|difference| difference.has_unique_locator(term));
+                cells.extend(self.add_cell(term, is_single.then_some(&mut subtracted)));
+            }
+        }
+        cells.extend(self.subtract_terms(subtracted));
+        cells
+    }
+
+    /// Adds the `negated_terms` to the sums, and returns the new cells that those then determine.
+    fn subtract_terms(&mut self, negated_terms: Vec<CellTerm>) -> Vec<CellKey> {
+        let Some(difference) = self.difference.as_mut().filter(|_| !negated_terms.is_empty()) else {
+            return Vec::new();
+        };
+        add_cells(&mut difference.sums.0, negated_terms.into_iter());
+        self.resolve_sums()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, add_cells, decode_cells, decode_senders};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells, decode_cells, decode_senders};
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ use crate::MailboxHealth;
 pub struct MailboxReading {
     /// The first sums of the mailbox, or all.
     pub sums: Vec<Fp>,
+    /// The index and all sums of one partition of the mailbox.
+    pub partition: Option<(u8, Vec<Fp>)>,
     /// The rows whose cells are in `sums`.
     pub rows: Range<u64>,
     pub table: TableExtent,
@@ -25,10 +27,22 @@ pub struct MailboxReading {
     pub round: Round,
 }
 
+impl MailboxReading {
+    /// Returns a reading without rows of the `sums` of a reply with `sum_set`.
+    pub fn from_sums(sum_set: SumSet, mut sums: Vec<Fp>) -> Self {
+        let partition = match sum_set {
+            SumSet::AllAndPartition(index) => Some((index, sums.split_off(MAILBOX_ELEMENTS))),
+            _ => None,
+        };
+        Self { sums, partition, ..Self::default() }
+    }
+}
+
 /// What a client has decoded of one mailbox, or has stored in gaps.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
-    /// Empty after a rollback, which leaves the sums of `rows` unknown.
+    /// Those of the mailbox, and then those of each partition at its latest reading. Empty after a rollback, which leaves the
+    /// sums of `rows` unknown.
     pub sums: Elements,
     /// The rows whose cells are in `sums`.
     pub rows: Range<u64>,
@@ -127,11 +141,27 @@ impl Snapshot {
         }
         let mut sums = difference.clone();
         if self.is_continued_by(reading) {
-            qpost_field::add_assign(&mut sums, &self.sums);
+            let (old_sums, partitions) = self.sums.split_at(MAILBOX_ELEMENTS);
+            qpost_field::add_assign(&mut sums, old_sums);
+            // Otherwise the servers have merged the partitions.
+            if reading.partition.is_some() || reading.sums.len() < MAILBOX_ELEMENTS {
+                sums.extend(partitions);
+            }
         }
         let gaps = self.list_gaps(mailbox, reading, difference);
         let (rows, line_count) = (reading.rows.clone(), reading.table.line_count);
         *self = Self { sums: sums.into(), rows, line_count, round: reading.round, ..Self::default() };
         Ok(gaps)
+    }
+
+    /// Stores the partition of `reading`, to which the snapshot must have advanced. Returns the cells that it has gained since its
+    /// previous reading, if they decode.
+    pub fn advance_partition(&mut self, reading: &MailboxReading) -> Option<Vec<CellTerm>> {
+        let (index, sums) = reading.partition.as_ref()?;
+        let start = (1 + usize::from(*index)) * MAILBOX_ELEMENTS;
+        self.sums.0.resize(self.sums.len().max(start + MAILBOX_ELEMENTS), Fp::ZERO);
+        let stored_sums = self.sums.0[start..].iter_mut().zip(sums);
+        let difference = Vec::from_iter(stored_sums.map(|(stored, &sum)| sum - std::mem::replace(stored, sum)));
+        decode_cells(&difference, 0, reading.round)
     }
 }

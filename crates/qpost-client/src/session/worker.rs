@@ -198,10 +198,10 @@ impl Worker {
             Job::OpenMailbox { fetch, format, sums } => {
                 let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
                 let reading = sums.map(|sums| MailboxReading {
-                    sums,
                     rows: first_row..format.version,
                     table: format.table,
                     round: format.commit_round,
+                    ..MailboxReading::from_sums(format.sum_set, sums)
                 });
                 let (is_authentic, old_line_count) = (reading.is_some(), self.reader.find_line_count());
                 let changes = self.reader.open_mailbox(records, &fetch, reading)?;

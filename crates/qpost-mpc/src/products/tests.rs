@@ -51,6 +51,20 @@ pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Ste
     sources
 }
 
+thread_local! {
+    /// The servers that deal a wrong value in the second transposition of the idle partitions.
+    pub static IDLE_ERROR_DEALERS: RefCell<ServerSet> = RefCell::default();
+}
+
+/// Adds 1 to a share of `sums` if `dealer` is among [`IDLE_ERROR_DEALERS`].
+pub(crate) fn inject_idle_error(sums: Shared, dealer: ServerId) -> Shared {
+    sums.map(|mut sums| {
+        sums.get_plane_mut(0, 0)[0] +=
+            Fp::new(IDLE_ERROR_DEALERS.with_borrow(|dealers| dealers.contains(dealer)).into());
+        sums
+    })
+}
+
 /// Returns each server's shares of the latest opening of `step`, as they arrive.
 pub(crate) fn record_openings(network: &mut MemoryNetwork, step: Step) -> Arc<Mutex<BTreeMap<ServerId, Vec<Fp>>>> {
     record_shares(network, step, true)

@@ -3,6 +3,8 @@
 //! The mailboxes form a grid, indexed by the two digits of an address. One sharing holds a rectangle of
 //! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
 //! only, instead of across all lanes.
+//!
+//! A commit delivers to one partition of every mailbox. It reshares the others, which are *idle*, by two transpositions.
 
 use std::ops::Range;
 
@@ -30,10 +32,20 @@ pub struct PreviousMailboxes {
     pub shares: Option<MailboxShares>,
 }
 
+/// The partition that gets the cells of a commit. The *offset* of a partition is its cyclic distance from that.
+#[derive(Clone, Copy)]
+pub(super) struct Partition {
+    pub index: u8,
+    /// The partitions of a mailbox after the commit.
+    pub count: u8,
+}
+
 /// The previous mailboxes in the arrangement of a [`Delivery`].
 pub(super) struct PreviousSums {
-    /// `[rectangle, lane; e]`.
+    /// The partition that gets the cells, `[rectangle, lane; e]`.
     pub shares: Shared,
+    /// The idle partitions, `[(offset - 1, rectangle), lane; e]`, if there are any.
+    idle_shares: Option<Shared>,
     /// The index in a mailbox of each e.
     indices: Range<usize>,
 }
@@ -137,21 +149,33 @@ impl Delivery {
         (rectangle, high_digit % self.high_lanes * self.low_lanes + low_digit % self.low_lanes)
     }
 
+    fn count_rectangles(&self) -> usize {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        high_count * low_count
+    }
+
+    /// Each partition is the sum of the previous ones whose indices are congruent to its own, so their number can change.
     pub(super) fn arrange_previous(
         &self,
         PreviousMailboxes { layout, holders, shares }: PreviousMailboxes,
+        partition: Partition,
     ) -> PreviousSums {
-        let indices = layout.sum_set.get_indices();
-        let (high_count, low_count) = self.get_rectangle_counts();
-        let source_layout =
-            Layout::new([high_count * low_count, self.get_lanes(), indices.len()], layout.lanes, layout.degree);
-        let source = shares.filter(|shares| shares.get_layout() == layout).map(|shares| {
-            Tensor::from_fn(source_layout, |tile, rectangle, lane| {
-                let share = shares.get_share_at(self.get_client(rectangle, lane)).get(tile);
-                share.copied().unwrap_or_default()
-            })
-        });
-        PreviousSums { shares: Shared::new(source_layout, holders, source), indices }
+        let (indices, shares) = (layout.sum_set.get_indices(), shares.filter(|shares| shares.get_layout() == layout));
+        let (rectangle_count, count) = (self.count_rectangles(), usize::from(partition.count));
+        let arrange_offsets = |offsets: Range<usize>| {
+            let shape = [offsets.len() * rectangle_count, self.get_lanes(), indices.len()];
+            let source_layout = Layout::new(shape, layout.lanes, layout.degree);
+            let source = shares.as_ref().map(|shares| {
+                Tensor::from_fn(source_layout, |tile, plane, lane| {
+                    let index = (usize::from(partition.index) + offsets.start + plane / rectangle_count) % count;
+                    let partitions = shares.iter_partitions(self.get_client(plane % rectangle_count, lane));
+                    partitions.skip(index).step_by(count).map(|share| share[tile]).sum()
+                })
+            });
+            Shared::new(source_layout, holders.clone(), source)
+        };
+        let (shares, idle_shares) = (arrange_offsets(0..1), (count > 1).then(|| arrange_offsets(1..count)));
+        PreviousSums { shares, idle_shares, indices }
     }
 
     /// Turns each of `digits` into `[(side, b), lane; i]`. A side is a range of `high_lanes` high digits, or of `low_lanes` low ones.
@@ -169,14 +193,14 @@ impl Delivery {
     }
 
     /// Replicates the digits, and transposes the `previous` mailboxes. Returns the factors of their sum with the new power
-    /// sums, `[rectangle, e; lane]`.
+    /// sums, `[rectangle, e; lane]`, and their transposed idle partitions.
     pub(super) async fn factor_mailboxes<C: Channel>(
         &self,
         session: &mut Session<C>,
         checks: &mut ProductChecks,
         Addresses { digits, families }: &Addresses,
         previous: Option<&PreviousSums>,
-    ) -> Result<Shared<Factors>, MpcError> {
+    ) -> Result<(Shared<Factors>, Option<Shared>), MpcError> {
         let ([high, low], own_point) = (self.arrange_digits(digits), session.get_own_point());
         let layouts = [high.get_layout(), low.get_layout()];
         let merged_layout = get_merged_layout(layouts).filter(|_| self.is_merged);
@@ -185,9 +209,12 @@ impl Delivery {
             None => vec![high, low],
         };
         sources.extend(previous.map(|sums| sums.shares.clone()));
+        sources.extend(previous.and_then(|sums| sums.idle_shares.clone()));
         let sources = sources.into_iter().map(|source| (source, self.get_lanes())).collect();
-        let results = checks.run_linear_layer(session, Step::Addresses, sources).await?;
-        Ok(Shared::zip_all(results).map(|mut results| {
+        let mut results = checks.run_linear_layer(session, Step::Addresses, sources).await?;
+        let idle_sums = (previous.filter(|sums| sums.idle_shares.is_some()))
+            .and_then(|previous| Some(results.pop()?.map(|sums| previous.pad_sums(&sums))));
+        let factors = Shared::zip_all(results).map(|mut results| {
             let addend = previous.and_then(|previous| Some(previous.pad_sums(&results.pop()?)));
             let [high, low] = match merged_layout {
                 Some(_) => split_transposition(&results.remove(0), layouts),
@@ -200,7 +227,8 @@ impl Delivery {
                 low.reshape_planes(low_count),
             )
             .with_addend(addend)
-        }))
+        });
+        Ok((factors, idle_sums))
     }
 
     /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
@@ -222,7 +250,7 @@ impl Delivery {
         let weights = [&multiply_pairs(high_sides, low_sides), &multiply_pairs(high_lanes, low_lanes), exponents];
         let mut equation = Equation::default();
         equation.subtract_sum(mailboxes, weights);
-        if let Some(PreviousSums { shares, indices }) = previous {
+        if let Some(PreviousSums { shares, indices, .. }) = previous {
             let exponents = gather_weights(exponents, indices.len(), |index| Some(indices.start + index));
             equation.add_sum(shares, [weights[0], weights[1], &exponents]);
         }
@@ -249,15 +277,19 @@ impl Delivery {
     }
 
     /// Returns the layout of the mailboxes whose tensor has `layout`.
-    pub fn get_mailbox_layout(&self, Layout { lanes, degree, .. }: Layout) -> MailboxLayout {
-        MailboxLayout { client_count: self.client_count, lanes, degree, sum_set: SumSet::All }
+    pub fn get_mailbox_layout(&self, Layout { lanes, degree, .. }: Layout, partition_count: u8) -> MailboxLayout {
+        let sum_set = SumSet::from_partition_count(partition_count);
+        MailboxLayout { client_count: self.client_count, lanes, degree, sum_set }
     }
 
-    /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.
-    pub fn extract_mailboxes(&self, mailboxes: &Tensor) -> MailboxShares {
-        MailboxShares::from_fn(self.get_mailbox_layout(mailboxes.get_layout()), |client, row| {
+    /// Orders `mailboxes`, `[(offset, rectangle), lane; e]`, by client. The partitions that it lacks are zero.
+    pub(super) fn extract_mailboxes(&self, mailboxes: &Tensor, partition: Partition) -> MailboxShares {
+        let (layout, rectangle_count) = (mailboxes.get_layout(), self.count_rectangles());
+        let count = usize::from(partition.count);
+        MailboxShares::from_fn(self.get_mailbox_layout(layout, partition.count), |client, index, row| {
             let (rectangle, lane) = self.locate_client(client);
-            mailboxes.get_share(row, rectangle, lane)
+            let plane = (index + count - usize::from(partition.index)) % count * rectangle_count + rectangle;
+            if plane < layout.plane_count { mailboxes.get_share(row, plane, lane) } else { Fp::ZERO }
         })
     }
 }

@@ -10,7 +10,7 @@ mod rows;
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp, Prf};
-use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
+use qpost_protocol::mailbox::{SumSet, get_partition_index};
 use qpost_protocol::parameters::{BODY_ELEMENTS, get_degree};
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authentication::{RoundTags, are_tags_needed, recover_mailboxes, recover_rows};
 use self::authentication::{TagKeys, request_keys};
+use self::deliver::Partition;
 pub use self::deliver::PreviousMailboxes;
 pub(crate) use self::deliver::{Addresses, Delivery, DeliveryInputs};
 use self::entries::ENTRY_PLANES;
@@ -39,6 +40,8 @@ pub struct Destination {
     pub keeps_mailboxes: bool,
     /// The number of mailboxes after the round.
     pub client_capacity: usize,
+    /// The partitions of each of those.
+    pub partition_count: u8,
     /// The number of the first new dropbox row.
     pub first_row: u64,
     /// The number of the first new line of the sender table.
@@ -58,13 +61,17 @@ impl Destination {
             self.first_row,
             self.first_line,
         ));
+        if self.partition_count > 1 {
+            session.extend_transcript(&("partitions", self.partition_count));
+        }
+        require_argument(self.partition_count > 0, "partition_count is 0")?;
         require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")
     }
 
     /// Returns the previous mailboxes if they are kept, which needs the layout of the new ones.
     fn find_kept_mailboxes(&self, threshold: usize, lanes: usize) -> Option<&PreviousMailboxes> {
-        let degree = get_degree(threshold, lanes);
-        let layout = MailboxLayout { client_count: self.client_capacity, lanes, degree, sum_set: SumSet::All };
+        let (degree, sum_set) = (get_degree(threshold, lanes), SumSet::from_partition_count(self.partition_count));
+        let layout = MailboxLayout { client_count: self.client_capacity, lanes, degree, sum_set };
         self.mailboxes.as_ref().filter(|mailboxes| self.keeps_mailboxes && mailboxes.layout == layout)
     }
 
@@ -170,19 +177,25 @@ pub(crate) async fn deliver_cells<C: Channel>(
         allows_merging: !session.config.is_robust && get_merged_layout(digits).is_some(),
     };
     let delivery = Delivery::choose(inputs, lanes);
-    let previous = reshared.map(|mailboxes| delivery.arrange_previous(mailboxes));
-    let factors = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
+    let count = destination.partition_count;
+    let partition = Partition { index: get_partition_index(destination.first_line, count), count };
+    let previous = reshared.map(|mailboxes| delivery.arrange_previous(mailboxes, partition));
+    let (factors, idle_sums) = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
 
     // Both results are products with the same dealers, so they share a layer.
     let (elements, body_lanes) = (0..element_count, balance_lanes(stage.cells.get_layout().row_count, lanes.body));
     let products = [(stage.factor_elements(&elements), body_lanes), (factors, lanes.mailbox)];
     let mut requests = Vec::from_iter(others.into_iter().map(|source| Request::transpose(source, body_lanes)));
     let (threshold, max_lanes, other_count) = (session.config.threshold, body_lanes.max(lanes.mailbox), requests.len());
+    #[cfg(test)]
+    let idle_sums = idle_sums.map(|sums| crate::products::tests::inject_idle_error(sums, session.config.own_id));
+    requests.extend(idle_sums.map(|sums| Request::transpose(sums, lanes.mailbox)));
+    let result_count = products.len() + requests.len();
     if are_tags_needed(session.config.participants.len(), threshold, get_degree(threshold, max_lanes)) {
         let Layout { row_count, column_count, .. } = stage.cells.get_layout();
         let body_count =
             (BODY_ELEMENTS + ENTRY_PLANES) * (column_count / stage.stripe_count) * row_count.div_ceil(body_lanes);
-        let mailbox_count = destination.client_capacity * MAILBOX_ELEMENTS.div_ceil(lanes.mailbox);
+        let mailbox_count = destination.client_capacity * SumSet::from_partition_count(count).count_rows(lanes.mailbox);
         requests.extend([request_keys(body_count, body_lanes), request_keys(mailbox_count, lanes.mailbox)]);
     }
     let own_point = session.get_own_point();
@@ -197,15 +210,17 @@ pub(crate) async fn deliver_cells<C: Channel>(
     session.require_holders(ServerSet::default(), 0);
     drop(products);
 
-    let keys = results.split_off(2 + other_count);
+    let (keys, idle_sums) = (results.split_off(result_count), results.split_off(2 + other_count));
     let (others, [bodies, mailboxes]) = (results.split_off(2), take_array(&mut results));
     let (bodies, lines) = assemble_bodies(stage.extract_elements(bodies, &elements), others);
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
-    let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout());
+    let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout(), count);
+    let mailboxes = (idle_sums.into_iter())
+        .fold(mailboxes, |sums, idle| sums.zip(idle).map(|(sums, idle)| sums.concatenate_planes(&idle)));
     let (mut mailboxes, mut non_holders) =
-        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums)), ServerSet::default());
+        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums, partition)), ServerSet::default());
     if let Some(PreviousMailboxes { layout, holders, shares }) = destination.mailboxes {
-        // The new sums are a fresh sharing of every mailbox, so adding them also refreshes the shares.
+        // The new sums are a fresh sharing of one partition of every mailbox, so adding them also refreshes its shares.
         let shares = shares.filter(|shares| shares.get_layout() == layout && holders.contains(session.config.own_id));
         non_holders = session.config.participants.difference(&holders);
         let kept = Shared::from_option(holders, shares.map(Some), || None);

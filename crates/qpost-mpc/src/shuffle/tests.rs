@@ -11,7 +11,9 @@ use rand_chacha::ChaCha20Rng;
 
 use super::*;
 use crate::memory::{MemoryNetwork, reconstruct_elements, share_tensor};
-use crate::products::tests::{HAS_SECRET_FACTORS, INJECTED_ERROR, InjectedError, record_equation_values};
+use crate::products::tests::{
+    HAS_SECRET_FACTORS, IDLE_ERROR_DEALERS, INJECTED_ERROR, InjectedError, record_equation_values,
+};
 use crate::publish::{Delivery, DeliveryInputs};
 use crate::{MailboxLayout, MailboxShares, PreviousMailboxes};
 
@@ -51,7 +53,7 @@ async fn deliver_cells(
     preparations: &BTreeMap<ServerId, Preparation>,
     are_dummies: bool,
 ) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
-    deliver_with_lanes(network, preparations, are_dummies, (LANES, true)).await
+    deliver_with_lanes(network, preparations, are_dummies, (LANES, true), 1).await
 }
 
 async fn deliver_with_lanes(
@@ -59,6 +61,7 @@ async fn deliver_with_lanes(
     preparations: &BTreeMap<ServerId, Preparation>,
     are_dummies: bool,
     (lanes, has_mailboxes): (Lanes, bool),
+    partition_count: u8,
 ) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
     let (servers, mut rng) = (list_servers(), ChaCha20Rng::seed_from_u64(1));
     let (cell_layout, degree) = (CellLayout::from_capacity(CLIENT_COUNT), THRESHOLD + LANES.product - 1);
@@ -92,6 +95,7 @@ async fn deliver_with_lanes(
             mailboxes,
             keeps_mailboxes: false,
             client_capacity: CLIENT_COUNT,
+            partition_count,
             first_row: 0,
             first_line: 0,
             spare_holder_count: 0,
@@ -115,6 +119,30 @@ async fn wrong_value_in_any_deferred_reshare_fails_the_attempt_and_accuses_only_
             evidence.len() == 20 && evidence.iter().all(|(_, own)| own.accused.is_subset(&list_byzantine_servers()))
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_value_in_the_first_reshare_of_the_idle_partitions_fails_the_attempt_and_accuses_only_its_dealers() {
+    let (preparations, mut network) = (create_preparations().await, MemoryNetwork::new(1));
+    INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 3 }));
+    let results = deliver_with_lanes(&mut network, &preparations, false, (LANES, true), 3).await;
+    assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
+    let evidence = network.take_evidence();
+    assert!(evidence.len() == 20 && evidence.iter().all(|(_, own)| own.accused.is_subset(&list_byzantine_servers())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn syndromes_remove_the_dealers_of_wrong_values_in_the_second_reshare_of_the_idle_partitions() {
+    let (preparations, mut mailboxes) = (create_preparations().await, Vec::new());
+    for dealers in [ServerSet::default(), list_byzantine_servers()] {
+        IDLE_ERROR_DEALERS.set(dealers.clone());
+        let mut network = MemoryNetwork::new(1);
+        let results = deliver_with_lanes(&mut network, &preparations, false, (LANES, true), 3).await;
+        let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(ClientId(0)).to_vec())).collect();
+        mailboxes.push(reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap());
+        assert_eq!(network.take_evidence().remove(0).1.accused, dealers);
+    }
+    assert!(mailboxes[0] == mailboxes[1], "the error has changed a partition");
 }
 
 #[tokio::test(start_paused = true)]
@@ -177,7 +205,7 @@ async fn wrong_value_of_merged_digits_reveals_a_random_value_and_accuses_only_it
         INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 0 }));
         let mut network = MemoryNetwork::new(1);
         let get_values = record_equation_values(&mut network, THRESHOLD, LANES);
-        let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false)).await;
+        let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false), 1).await;
         let accused = ServerSet::from_iter(network.take_evidence().iter().flat_map(|(_, own)| own.accused.iter()));
         assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
         assert!(!accused.is_empty() && accused.is_subset(&list_byzantine_servers()));

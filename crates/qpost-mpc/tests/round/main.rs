@@ -4,6 +4,7 @@ mod byzantine;
 mod delivery;
 mod failures;
 mod location;
+mod partitions;
 mod preparation;
 mod privacy;
 mod scale;

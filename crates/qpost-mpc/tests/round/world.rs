@@ -12,7 +12,7 @@ use qpost_mpc::{
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::code::Code;
 use qpost_protocol::legacy;
-use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, add_cells};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells};
 use qpost_protocol::parameters::*;
 use qpost_protocol::position::Position;
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, MASK_INDEX, TAG_INDEX};
@@ -86,8 +86,9 @@ pub struct World {
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
     pub keeps_mailboxes: bool,
+    pub partition_count: u8,
     row_count: u64,
-    line_count: u64,
+    pub line_count: u64,
     /// The expected sums of each mailbox that is not empty.
     pub delivered: BTreeMap<ClientId, Vec<Fp>>,
 }
@@ -105,6 +106,7 @@ impl World {
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
             keeps_mailboxes: false,
+            partition_count: 1,
             row_count: 7,
             line_count: 556,
             delivered: BTreeMap::new(),
@@ -225,12 +227,20 @@ impl World {
     pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
         let (all, client_capacity, first_row, first_line) =
             (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count, self.line_count);
-        let keeps_mailboxes = self.keeps_mailboxes;
+        let (keeps_mailboxes, partition_count) = (self.keeps_mailboxes, self.partition_count);
         move |own_id| {
             let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
             let mailboxes =
                 all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
-            Destination { mailboxes, keeps_mailboxes, client_capacity, first_row, first_line, spare_holder_count: 0 }
+            Destination {
+                mailboxes,
+                keeps_mailboxes,
+                client_capacity,
+                partition_count,
+                first_row,
+                first_line,
+                spare_holder_count: 0,
+            }
         }
     }
 
@@ -318,12 +328,15 @@ impl World {
     fn verify_mailboxes(&self) {
         let layout = self.mailboxes.values().next().expect("the mailboxes have holders").get_layout();
         let clients = (0..self.parameters.client_capacity as u32).map(ClientId);
-        let get_shares =
-            |own: &MailboxShares| clients.clone().flat_map(|client| own.get_share(client)).copied().collect();
+        let get_shares = |own: &MailboxShares| {
+            clients.clone().flat_map(|client| own.compute_reply_share(client, SumSet::All)).collect()
+        };
         let shares = self.mailboxes.iter().map(|(&id, own)| (id, get_shares(own))).collect();
         let elements =
             reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
-        for (client, mailbox) in clients.clone().zip(elements.chunks(layout.get_row_count() * layout.lanes)) {
+        for (client, mailbox) in
+            clients.clone().zip(elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes))
+        {
             let expected = self.delivered.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
             assert!(mailbox[..MAILBOX_ELEMENTS] == expected, "the mailbox of client {client} is wrong");
         }

@@ -83,8 +83,8 @@ impl MailboxFormat {
 
     fn get_packing(&self) -> Option<Packing> {
         let is_valid = self.degree <= u16::MAX.into() && (1..=self.degree + 1).contains(&self.lanes);
-        is_valid.then_some(Packing {
-            segment_count: 1,
+        (is_valid && !matches!(self.sum_set, SumSet::Partitions(_))).then_some(Packing {
+            segment_count: self.sum_set.count_segments(),
             segment_length: self.sum_set.get_indices().len(),
             lanes: self.lanes,
         })
@@ -276,7 +276,7 @@ fn decode_entries(
 }
 
 impl FetchSecrets {
-    /// Returns the first sums of a mailbox, or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
+    /// Returns the sums of its [`SumSet`], or `None` unless a [quorum](MailboxFormat::get_quorum) of servers
     /// authenticates shares of one polynomial. That depends on the errors only, and not on the mailbox.
     ///
     /// Without its remainder, `reply` opens only if its first quorum is correct.

@@ -80,6 +80,8 @@ struct NetworkSizes<'a> {
     fetch_lanes: usize,
     /// The lanes of the latest commit's mailboxes.
     mailbox_lanes: Option<usize>,
+    /// The elements of a dealing that recovers them. They can have more partitions than the next commit's.
+    recovery_elements: usize,
     /// The layout of the latest commit's bodies.
     body_layout: Option<BodyLayout>,
 }
@@ -99,6 +101,10 @@ impl<'a> NetworkSizes<'a> {
             input_lanes,
             fetch_lanes: fetch_lanes.fold(get_input_lanes(state.members.len(), state.threshold), usize::min),
             mailbox_lanes: state.committed.as_ref().map(|committed| committed.mailbox_layout.lanes),
+            recovery_elements: state.committed.as_ref().map(|committed| committed.mailbox_layout).map_or(0, |layout| {
+                let is_partitioned = layout.sum_set.count_segments() > 1;
+                if is_partitioned { layout.client_count * layout.get_row_count() / layout.lanes } else { 0 }
+            }),
             body_layout: state.find_committed_bodies().map(|(_, layout)| layout),
         }
     }
@@ -152,9 +158,11 @@ impl<'a> NetworkSizes<'a> {
             Topic::Undeliverable => get_max_window_bytes(parameters.client_capacity),
             Topic::Forward | Topic::Pieces | Topic::Fetch => get_batch_budget(parameters, member_count),
             // Key holders can differ in their submissions, and a manifest has those that a majority holds.
-            Topic::Round => get_max_message_bytes(bounds.get_shuffle_bytes())
-                .max(2 * bounds.get_syndrome_bytes())
-                .max(self.get_max_report_bytes()),
+            Topic::Round => {
+                get_max_message_bytes(bounds.get_shuffle_bytes().max(self.recovery_elements * ELEMENT_BYTES))
+                    .max(2 * bounds.get_syndrome_bytes())
+                    .max(self.get_max_report_bytes())
+            }
             Topic::Preparation => get_max_message_bytes(bounds.get_preparation_bytes()),
             Topic::Rows => {
                 let committed_elements = self.body_layout.map_or(0, |layout| layout.get_message_elements(code));
@@ -208,7 +216,8 @@ mod tests {
     use qpost_mpc::Step;
     use qpost_mpc::cost::Traffic;
     use qpost_protocol::codec::encode;
-    use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
+    use qpost_protocol::mailbox::SumSet;
+    use qpost_protocol::parameters::derive_partition_count;
     use qpost_protocol::parameters::{get_round_quorum, get_threshold};
     use qpost_protocol::poll::{MAX_HEADER_BYTES, list_gateways};
     use qpost_protocol::reply::{PollOutcome, PollReply};
@@ -218,16 +227,18 @@ mod tests {
 
     use super::*;
 
-    const SIZES: [(usize, usize); 9] = [
+    const SIZES: [(usize, usize); 11] = [
         (10, 2),
         (10, 5000),
         (13, 2000),
         (25, 5000),
         (60, 300),
         (100, 5000),
+        (100, 10_000),
         (500, 5000),
         (1000, 2000),
         (1000, 50_000),
+        (1000, 65_536),
     ];
 
     /// Returns the sizes of a network without a commit, whose members are the key holders of its only epoch.
@@ -242,6 +253,7 @@ mod tests {
             input_lanes: vec![lanes],
             fetch_lanes: lanes,
             mailbox_lanes: None,
+            recovery_elements: 0,
             body_layout: None,
         }
     }
@@ -394,7 +406,8 @@ mod tests {
                 gateway.inspect(|&index| fetch_counts[index] += 1);
             }
             let lanes = Lanes::choose(server_count, live_count, threshold).mailbox;
-            let mailbox_bytes = (MAILBOX_ELEMENTS.div_ceil(lanes) + 2) * ELEMENT_BYTES;
+            let sum_set = SumSet::from_partition_count(derive_partition_count(client_count, threshold));
+            let mailbox_bytes = (sum_set.choose_reply_set(true, 0).count_rows(lanes) + 2) * ELEMENT_BYTES;
             let poll_bytes = FetchScheme::from_epoch(&epoch)
                 .get_reply_share_length(qpost_protocol::poll::FetchWidth::Narrow)
                 * ELEMENT_BYTES;

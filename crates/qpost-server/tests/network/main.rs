@@ -34,6 +34,7 @@ mod migration;
 mod organizer;
 mod outages;
 mod overload;
+mod partitions;
 mod publication;
 mod recovery;
 mod rendezvous;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_field::{Fp, add_assign};
 use qpost_protocol::code::Code;
 use qpost_protocol::legacy::{self, IndexEntry};
-use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, add_cells};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells};
 use qpost_protocol::position::Position;
 use qpost_protocol::table::{Page, PageGeometry};
 use qpost_protocol::window::PageWindow;
@@ -18,10 +18,10 @@ use crate::polling::{Backlog, PolledPage, get_page_rows};
 /// The cells that have been delivered to the client.
 #[derive(Default)]
 pub struct Deliveries {
-    /// The sums of each mailbox that has a cell.
-    sums: BTreeMap<ClientId, Vec<Fp>>,
-    /// The cells that are not yet in `sums`, by mailbox.
-    unsummed_cells: BTreeMap<ClientId, Vec<CellTerm>>,
+    /// The sums of each partition that has a cell, by mailbox and index.
+    sums: BTreeMap<(ClientId, u8), Vec<Fp>>,
+    /// The cells that are not yet in `sums`, likewise.
+    unsummed_cells: BTreeMap<(ClientId, u8), Vec<CellTerm>>,
     /// By sender and round: the mailbox and the position of a cell.
     pub submissions: BTreeMap<(ClientId, Round), (ClientId, Position)>,
     /// The legacy cells that have a tag of the client, with its mailbox.
@@ -30,19 +30,31 @@ pub struct Deliveries {
 
 impl Deliveries {
     /// Delivers the submission `id`, or a legacy cell without a tag.
-    pub fn add_cell(&mut self, id: Option<SubmissionId>, mailbox: ClientId, position: Position) {
+    pub fn add_cell(&mut self, id: Option<SubmissionId>, partition @ (mailbox, _): (ClientId, u8), position: Position) {
         if let Some(id) = id {
             self.submissions.insert((id.client, id.round), (mailbox, position));
-            self.unsummed_cells.entry(mailbox).or_default().push(CellTerm { id, value: position.to_element() });
+            self.unsummed_cells.entry(partition).or_default().push(CellTerm { id, value: position.to_element() });
         } else {
             let power_sums = legacy::compute_power_sums(&[legacy::encode_position(position)]);
-            add_assign(&mut self.compute_sums(mailbox)[legacy::POWER_SUMS], &power_sums);
+            add_assign(&mut self.compute_sums(partition)[legacy::POWER_SUMS], &power_sums);
         }
     }
 
-    pub fn compute_sums(&mut self, mailbox: ClientId) -> &mut [Fp] {
-        let sums = self.sums.entry(mailbox).or_insert_with(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]);
-        add_cells(sums, self.unsummed_cells.remove(&mailbox).unwrap_or_default().into_iter());
+    pub fn compute_sums(&mut self, partition: (ClientId, u8)) -> &mut [Fp] {
+        let sums = self.sums.entry(partition).or_insert_with(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]);
+        add_cells(sums, self.unsummed_cells.remove(&partition).unwrap_or_default().into_iter());
+        sums
+    }
+
+    /// Returns the sums of a reply with `sum_set` from a `mailbox` of `partition_count` partitions.
+    pub fn compute_reply_sums(&mut self, mailbox: ClientId, partition_count: u8, sum_set: SumSet) -> Vec<Fp> {
+        let mut sums = vec![Fp::ZERO; sum_set.get_indices().len()];
+        for index in 0..partition_count {
+            add_assign(&mut sums, &self.compute_sums((mailbox, index))[sum_set.get_indices()]);
+        }
+        if let SumSet::AllAndPartition(index) = sum_set {
+            sums.extend_from_slice(self.compute_sums((mailbox, index)));
+        }
         sums
     }
 

@@ -160,7 +160,7 @@ impl Model {
     /// Delivers the submission `id`, or a legacy cell, to a random mailbox. Unless it `is_mail`, it does not decrypt.
     pub fn deliver_cell(&mut self, id: Option<SubmissionId>, position: Position, is_mail: bool) {
         let mailbox = ClientId(self.inputs.mailbox.0 + self.mail_rng.random_range(0..self.mailboxes.len()) as u32);
-        self.deliveries.add_cell(id, mailbox, position);
+        self.deliveries.add_cell(id, (mailbox, self.network.get_partition_index(position.row)), position);
         if is_mail {
             self.deliveries.tagged_cells.extend(id.is_none().then_some((position, mailbox)));
             self.unread.insert(position);
@@ -231,10 +231,12 @@ impl Model {
                 (&mut self.mailboxes[inputs.mailbox_index], self.network.summarize_mailbox(round));
             let reset_line = self.reset_round.saturating_sub(self.network.legacy_round_count);
             summary.table.first_mailbox_line = summary.table.first_line.max(reset_line);
-            let sum_set = if header.has_all_sums { SumSet::All } else { SumSet::Short };
-            let sums = self.deliveries.compute_sums(inputs.mailbox)[sum_set.get_indices()].to_vec();
+            let partition_count = self.network.partition_count;
+            let sum_set = SumSet::from_partition_count(partition_count).choose_reply_set(header.has_all_sums, round);
+            let sums = self.deliveries.compute_reply_sums(inputs.mailbox, partition_count, sum_set);
             let rows = self.network.get_rows(self.reset_round).end..self.row_count;
-            let reading = MailboxReading { sums, rows, table: summary.table, round };
+            let reading =
+                MailboxReading { rows, table: summary.table, round, ..MailboxReading::from_sums(sum_set, sums) };
             let lines = summary.table.first_line..summary.table.line_count;
             schedule.record_mailbox(round, summary);
             self.backlog.apply_reading(inputs.mailbox, Some(reading));

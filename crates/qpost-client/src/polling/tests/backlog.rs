@@ -32,7 +32,7 @@ fn create_reading(
     add_cells(&mut sums, positions.map(create_term));
     let table =
         TableExtent { line_count: rows.end, first_mailbox_line: rows.start, sender_count: 12, ..Default::default() };
-    Some(MailboxReading { sums, round: rows.end, rows, table })
+    Some(MailboxReading { sums, partition: None, round: rows.end, rows, table })
 }
 
 /// Returns an online client of each protocol. [`Model::upgrade_network`] makes both use the current one.
@@ -295,7 +295,8 @@ fn range_of_expired_cells_has_the_true_number_throughout_an_overflow() {
     let positions = (0..600).map(|index| Position::from_linear_index(360 + index));
     let sums = legacy::compute_power_sums(&Vec::from_iter(positions.clone().map(legacy::encode_position)));
     let table = TableExtent { legacy_row_count: 100, ..TableExtent::default() };
-    let legacy_reading = Some(MailboxReading { sums: legacy::convert_sums(&sums), rows: 0..100, table, round: 100 });
+    let legacy_reading =
+        Some(MailboxReading { sums: legacy::convert_sums(&sums), partition: None, rows: 0..100, table, round: 100 });
     for (reading, final_counts) in
         [(legacy_reading, [600, 600]), (create_reading(positions.clone(), 0..100), [513, 1200])]
     {
@@ -402,7 +403,7 @@ fn search_that_a_release_has_stored_continues_after_the_upgrade() {
     let mut model = Model::start_before_upgrade(1, 10, 1);
     let rows = model.publish_rounds(20, 5, 600);
     let (mailbox, extent) = (model.inputs.mailbox, model.backlog.extent);
-    let sums = Elements::from(model.deliveries.compute_sums(mailbox)[legacy::POWER_SUMS].to_vec());
+    let sums = Elements::from(model.deliveries.compute_sums((mailbox, 0))[legacy::POWER_SUMS].to_vec());
     let segments = [(); COLUMN_COUNT].map(|()| BTreeMap::from([(rows.end, (rows.start, 0u32, None::<u32>))]));
     let gaps = vec![(mailbox, rows.end, Some(&sums), Vec::<Position>::new(), segments)];
     let snapshots = BTreeMap::from([(mailbox, (&sums, 0..rows.end, MailboxHealth::Ok))]);

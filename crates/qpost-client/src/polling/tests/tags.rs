@@ -53,8 +53,17 @@ fn none_of_1000_cells_expires_after_3_days_although_a_fifth_of_the_pages_are_alt
     assert_no_expiry(create_network(ROWS_PER_ROUND), 3 * DAY_ROUNDS, 1000, 0.2);
 }
 
+fn create_large_network() -> ModelNetwork {
+    let parameters = Parameters::derive_defaults(1000, 50_000, Duration::from_secs(60), 0);
+    ModelNetwork::new(&parameters, 1000, 4222, RETENTION_ROUNDS)
+}
+
 #[test]
-#[should_panic(expected = "L14")]
+fn none_of_3000_cells_of_strangers_expires_after_3_days_among_50000_clients() {
+    assert_no_expiry(create_large_network(), 3 * DAY_ROUNDS, 3000, 0.0);
+}
+
+#[test]
 fn none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients() {
     let parameters = Parameters::derive_defaults(1000, 50_000, Duration::from_secs(60), 0);
     assert_no_expiry(ModelNetwork::new(&parameters, 1000, 4222, RETENTION_ROUNDS), 3 * DAY_ROUNDS, 700, 0.0);

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use qpost_field::Fp;
 use qpost_protocol::Round;
-use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::schedule::{MAILBOX_FALLBACK_TIME, MAILBOX_REPEAT_TIME};
 use tokio::sync::watch;
@@ -36,14 +34,11 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         revoked_count: mailboxes.revoked_count,
         lineage: mailboxes.lineage,
     };
-    let short_set = if layout.sum_set == SumSet::All { SumSet::Short } else { layout.sum_set };
-    let get_sum_set =
-        |fetch: &OpenedFetch| if fetch.share.context.header.has_all_sums { layout.sum_set } else { short_set };
-    for sum_set in BTreeSet::from([short_set, layout.sum_set]) {
+    let choose_set = |has_all_sums| layout.sum_set.choose_reply_set(has_all_sums, opened.round);
+    let get_sum_set = |fetch: &OpenedFetch| choose_set(fetch.share.context.header.has_all_sums);
+    for sum_set in BTreeSet::from([false, true].map(choose_set)) {
         let shares = opened.fetches.iter().filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
-            // A mailbox that was added after the commit is empty.
-            let mut share = mailboxes.shares.get_share(client).to_vec();
-            share.resize(sum_set.get_indices().len().div_ceil(layout.lanes), Fp::ZERO);
+            let share = mailboxes.shares.compute_reply_share(client, sum_set);
             (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
         });
         send_reply_shares(polls, opened, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);

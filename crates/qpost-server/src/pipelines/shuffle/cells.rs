@@ -104,6 +104,8 @@ pub async fn run_shuffle(
         None => build_destination(attempt, mailbox_holders, mailboxes)?,
     };
     #[cfg(feature = "lab")]
+    rounds.context.observer.intercept_partition_count(&mut destination.partition_count);
+    #[cfg(feature = "lab")]
     rounds
         .context
         .observer

@@ -4,7 +4,7 @@ use qpost_consensus::MAX_BLOCK_BYTES;
 use qpost_field::Fp;
 use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::{encode, hash_value};
-use qpost_protocol::parameters::get_dealer_quorum;
+use qpost_protocol::parameters::{derive_partition_count, get_dealer_quorum};
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
 use crate::attempt::{Attempt, AttemptError, Manifest};
@@ -43,11 +43,12 @@ pub fn build_destination(
 
 /// Returns the destination of `attempt` without the previous mailboxes.
 pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
-    let state = attempt.state;
+    let (state, client_capacity) = (attempt.state, attempt.state.get_parameters().client_capacity);
     Destination {
         mailboxes: None,
         keeps_mailboxes: false,
-        client_capacity: state.get_parameters().client_capacity,
+        client_capacity,
+        partition_count: derive_partition_count(client_capacity, state.threshold),
         first_row: state.rows.end,
         first_line: state.lines.get_lines().end,
         spare_holder_count: if attempt.id.index > 0 || has_recent_failures(attempt) { state.threshold } else { 0 },
