@@ -17,8 +17,10 @@ use super::gap::list_covered_blocks;
 use super::page_readings::{Geometries, compute_fingerprint};
 use super::{Backlog, CellKey};
 
-/// The unconfirmed readings of one writer above which the oldest are forgotten, and so need two more.
+/// The unconfirmed readings of one writer above which old ones are forgotten, and so need two more.
 const MAX_READINGS: usize = 64;
+/// The oldest of those, which are never forgotten. However many later lines wait, the next to expire can thus be confirmed.
+const RETAINED_READINGS: usize = 16;
 /// The finished cells that a scan remembers, so that a second reading of their entries causes no poll.
 const MAX_FINISHED_CELLS: usize = 256;
 /// The lines after two different readings in which second readings are urgent.
@@ -164,7 +166,7 @@ fn normalize_segments(segments: &mut Vec<Segment>) {
     segments.sort_unstable_by_key(|segment| segment.lines.start);
     let excess_count = count_readings(segments).saturating_sub(MAX_READINGS);
     let readings = segments.iter_mut().filter(|segment| matches!(segment.state, SegmentState::Unconfirmed(_)));
-    readings.take(excess_count).for_each(|segment| segment.state = SegmentState::Forgotten);
+    readings.skip(RETAINED_READINGS).take(excess_count).for_each(|segment| segment.state = SegmentState::Forgotten);
     let is_large = segments.len() > 2 * MAX_READINGS;
     segments.dedup_by(|next, previous| {
         let is_joined = match (previous.state, next.state) {
@@ -391,7 +393,7 @@ impl GroupScan {
         prefers_old_lines: bool,
     ) -> Option<PageDemand> {
         let (segments, end_line) = (&self.segments[&writer], self.get_end_line()?);
-        let later = &segments[segments.partition_point(|segment| segment.lines.end <= lines.start)..];
+        let (earlier, later) = segments.split_at(segments.partition_point(|segment| segment.lines.end <= lines.start));
         let (mut unread, mut read, mut lost) = (None, None, None);
         for segment in later.iter().take_while(|segment| segment.lines.start < lines.end) {
             let overlap = intersect_rows(&segment.lines, lines);
@@ -403,7 +405,9 @@ impl GroupScan {
                 SegmentState::Unconfirmed(_) if overlap == segment.lines => &mut read,
                 SegmentState::Unconfirmed(_) if window.long_line_count > 0 => continue,
                 // The reading that this would start could be forgotten before its confirmation.
-                _ if count_readings(segments) >= MAX_READINGS / 2 => continue,
+                _ if count_readings(segments) >= MAX_READINGS / 2 && count_readings(earlier) >= RETAINED_READINGS => {
+                    continue;
+                }
                 _ => &mut read,
             };
             total.get_or_insert((overlap.start, 0)).1 += overlap.end - overlap.start;

@@ -1,6 +1,9 @@
 //! The scans of groups and announcements in the reading model.
 
+use std::time::Duration;
+
 use qpost_protocol::ClientId;
+use qpost_protocol::parameters::Parameters;
 use qpost_protocol::position::Position;
 use rand::SeedableRng;
 
@@ -194,6 +197,18 @@ fn text_whose_only_reading_was_altered_is_found_through_the_long_pages_of_routin
     hide_texts(&mut model);
     model.run_rounds(3000);
     assert!(model.groups[0].unread.is_empty() && !model.groups[0].has_loss);
+}
+
+#[test]
+fn online_member_of_a_group_of_50_writers_among_50000_clients_gets_no_notice_of_loss() {
+    let parameters = Parameters::derive_defaults(1000, 50_000, Duration::from_secs(60), 0);
+    let mut model = Model::join_network(ModelNetwork::new(&parameters, 1000, 4222, 10_888), 1, 22_776, 1);
+    model.skip_stored_rows();
+    model.loss_probability = 0.01;
+    let ids = rand::seq::index::sample(&mut qpost_runtime::Rng::seed_from_u64(1), 50_000, 50);
+    model.join_group(ids.into_iter().map(|id| ClientId(id as u32)).collect(), false);
+    model.run_rounds(15_000);
+    assert!(!model.groups[0].has_loss, "W740: a member that has missed nothing has a notice of loss");
 }
 
 #[test]
