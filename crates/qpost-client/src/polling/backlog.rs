@@ -283,9 +283,10 @@ impl Backlog {
                 .filter(|&index| self.gaps[index].mailbox == mailbox && self.gaps[index].count_residual_senders() > 0),
         );
         if indices.len() > MAX_GAPS
-            && let Some(&pair) = indices
-                .array_windows()
-                .min_by_key(|&&[first, second]| self.gaps[first].estimate_merged_size(&self.gaps[second]))
+            && let Some(&pair) = indices.array_windows().min_by_key(|&&pair| {
+                let [first, second] = pair.map(|index| &self.gaps[index]);
+                (!first.is_continued_by(second), first.estimate_merged_size(second))
+            })
             && let Ok([first, second]) = self.gaps.get_disjoint_mut(pair)
         {
             first.merge_gap(second);

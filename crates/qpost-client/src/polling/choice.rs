@@ -15,6 +15,7 @@ use super::cells::CellKey;
 use super::gap::{Evidence, Gap};
 use super::page_readings::{Geometries, PageReadings};
 use super::pairs::{PairRule, resolve_pairs};
+use super::tag_samples::BlockPriority;
 
 /// The senders above which a gap's pages are unlikely to name a cell.
 const MAX_LIKELY_SENDERS: usize = 128;
@@ -141,7 +142,12 @@ impl Backlog {
                 if let Some((poll_count, index)) =
                     gap.index_search.choose_page(&choice.pages, scans.inputs.scheme.code, column)
                 {
-                    choice.offer_page(Poll::IndexPage { column, index }, None, [other_class, poll_count], (false, 0));
+                    choice.offer_page(
+                        Poll::IndexPage { column, index },
+                        None,
+                        [other_class, poll_count],
+                        PageOrder::default(),
+                    );
                 }
             }
         }
@@ -149,8 +155,9 @@ impl Backlog {
     }
 }
 
-/// The order of pages of equal rank: whether the other shape needs fewer pages, and [`PageChoice::get_line_order`].
-type PageOrder = (bool, u64);
+/// The order of pages of equal rank: whether the other shape needs fewer pages, the priority of the block, and
+/// [`PageChoice::get_line_order`].
+type PageOrder = (bool, BlockPriority, u64);
 
 /// The best page so far for each poll of a fetch.
 struct PageChoice<'a> {
@@ -203,14 +210,18 @@ impl PageChoice<'_> {
         short_count.min(long_count) <= MAX_CONTACT_PAGES.max(short_count / 4)
     }
 
+    /// Returns whether lines expire faster than the client can read their tags.
+    fn is_slower_than_expiry(&self) -> bool {
+        let block_lines = self.geometries.get_geometry(PageShape::Tags).get_lines(0).end;
+        let block_rounds = self.pages.window.count_slices(PageShape::Tags) * PASS_ROUNDS;
+        block_rounds > block_lines * self.scans.inputs.mailbox_count as u64
+    }
+
     /// Returns the order of a page that starts with `line`: the oldest first. If lines expire faster than the client can read
     /// their tags, those are last whose cells would probably expire before their next scan.
     fn get_line_order(&self, line: u64) -> u64 {
         let Range { start, end } = self.pages.window.get_lines();
-        let block_lines = self.geometries.get_geometry(PageShape::Tags).get_lines(0).end;
-        let block_rounds = self.pages.window.count_slices(PageShape::Tags) * PASS_ROUNDS;
-        let is_slower = block_rounds > block_lines * self.scans.inputs.mailbox_count as u64;
-        line.wrapping_sub(start + u64::from(is_slower) * (end - start) / EXPIRING_LINE_DIVISOR)
+        line.wrapping_sub(start + u64::from(self.is_slower_than_expiry()) * (end - start) / EXPIRING_LINE_DIVISOR)
     }
 
     /// Offers the unconfirmed pages of some of `senders`, which take turns. The shape that needs fewer pages goes first.
@@ -235,7 +246,7 @@ impl PageChoice<'_> {
                 if self.pages.find_table_entry(page).is_some()
                     && !readings.has_confirmed_lines(&geometries, sender, lines)
                 {
-                    let order = (shape != preferred_shape, self.get_line_order(lines.start));
+                    let order = (shape != preferred_shape, BlockPriority::default(), self.get_line_order(lines.start));
                     let poll_count = readings.count_entry_polls(&geometries, shape, sender, lines.start);
                     self.offer_page(Poll::Page { column, page }, Some(sender), [min_class, poll_count], order);
                     *compared_count = old_count + 1;
@@ -250,9 +261,15 @@ impl PageChoice<'_> {
         self.offer_matched_pages(gap, senders, &blocks, class - 1);
         let uses_tags = self.pages.window.count_slices(PageShape::Short) > 1
             && gap.count_blocks(self.geometries.get_geometry(PageShape::Short)) > MAX_DENSE_BLOCKS;
+        let block_count = gap.count_blocks(self.geometries.get_geometry(PageShape::Tags));
+        let is_sampled = gap.evidence != Evidence::None && self.is_slower_than_expiry();
+        let get_priority = gap.tag_samples.rank_blocks(block_count);
         for (shape, block, lines) in blocks {
             // Without evidence, unread cells are likeliest in the newest lines.
             let order = if gap.evidence == Evidence::None { !lines.start } else { self.get_line_order(lines.start) };
+            let priority =
+                if is_sampled && shape == PageShape::Tags { get_priority(block) } else { BlockPriority::default() };
+            let order = (shape == PageShape::Short, priority, order);
             match shape {
                 PageShape::Tags if uses_tags => self.offer_block(gap, senders, (shape, block), [class, 0], order),
                 PageShape::Short => self.offer_block(gap, senders, (shape, block), [class, uses_tags.into()], order),
@@ -275,7 +292,7 @@ impl PageChoice<'_> {
                 let geometry = self.geometries.get_geometry(shape);
                 let (page, column) = geometry.locate_sender(sender, geometry.get_blocks(&(line..line + 1)).start);
                 if blocks.contains(&(shape, page.block)) && self.pages.find_table_entry(page).is_some() {
-                    let order = (shape == PageShape::Short, line);
+                    let order = (shape == PageShape::Short, BlockPriority::default(), line);
                     self.offer_page(Poll::Page { column, page }, Some(sender), [class, 0], order);
                 }
             }
@@ -289,9 +306,9 @@ impl PageChoice<'_> {
         senders: &ClientSet,
         (shape, block): (PageShape, u64),
         [class, added_count]: [u32; 2],
-        order: u64,
+        order: PageOrder,
     ) {
-        let (geometry, order) = (*self.geometries.get_geometry(shape), (shape == PageShape::Short, order));
+        let geometry = *self.geometries.get_geometry(shape);
         let has_readings = gap.readings.code == self.scans.inputs.scheme.code;
         let pages = (0..self.pages.window.count_slices(shape)).map(|slice| Page { shape, block, slice });
         for page in Vec::from_iter(pages.filter(|&page| self.pages.find_table_entry(page).is_some())) {

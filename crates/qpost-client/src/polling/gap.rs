@@ -25,6 +25,7 @@ use super::index_search::IndexSearch;
 use super::page_readings::{Geometries, PageReadings, compute_fingerprint};
 use super::snapshot::MailboxReading;
 use super::tag_matches::TagMatches;
+use super::tag_samples::TagSamples;
 
 /// The rounds for which a submission is assumed to stay pending at most, when a locator's round is determined.
 const MAX_PENDING_ROUNDS: Round = 4096;
@@ -90,6 +91,8 @@ pub struct Gap {
     found_cells: BTreeMap<CellKey, Option<Round>>,
     pub readings: PageReadings,
     pub tag_matches: TagMatches,
+    #[serde(skip)]
+    pub tag_samples: TagSamples,
     /// The search of the legacy rows among `rows`.
     pub index_search: IndexSearch,
 }
@@ -182,6 +185,7 @@ impl Gap {
             found_cells: BTreeMap::new(),
             readings: PageReadings::new(Code::from_lanes(1)),
             tag_matches: TagMatches::default(),
+            tag_samples: TagSamples::default(),
         }
     }
 
@@ -227,18 +231,37 @@ impl Gap {
         line_count * self.open_senders.union(&other.open_senders).len() as u64
     }
 
-    /// Takes over the search of the table for `other`, and starts its own anew. It includes the rows between them, and so can
-    /// return cells that have been read.
+    /// Returns whether `other` starts at the gap's end, and the total of their sums has exactly their unknown cells.
+    pub fn is_continued_by(&self, other: &Self) -> bool {
+        let has_exact_sums = |gap: &Self| {
+            let is_open = |difference: &Difference| !difference.is_decoded && !difference.has_legacy_cells;
+            gap.evidence == Evidence::Exact && gap.difference.as_ref().is_some_and(is_open)
+        };
+        self.rows.end == other.rows.start && has_exact_sums(self) && has_exact_sums(other)
+    }
+
+    /// Takes over the search of the table for `other`. Unless that continues the gap, the search starts anew and without sums.
+    /// It then includes the rows between them, and so can return cells that have been read.
     pub fn merge_gap(&mut self, other: &mut Self) {
+        if self.is_continued_by(other)
+            && let Some((difference, other_difference)) = self.difference.as_mut().zip(other.difference.take())
+        {
+            qpost_field::add_assign(&mut difference.sums.0, &other_difference.sums);
+            self.has_residuals &= other.has_residuals;
+            self.found_cells.append(&mut other.found_cells);
+            self.readings.merge_readings(&mut other.readings, [&self.lines, &other.lines]);
+            other.tag_matches.iter().for_each(|(sender, line)| self.tag_matches.insert(sender, line));
+        } else {
+            self.evidence = self.evidence.max(other.evidence).min(Evidence::Partial);
+            (self.difference, self.readings) = (None, PageReadings::new(self.readings.code));
+            self.found_cells.clear();
+        }
         let get_hull = |left: &Range<u64>, right: &Range<u64>| left.start.min(right.start)..left.end.max(right.end);
         (self.rows, self.lines) = (get_hull(&self.rows, &other.rows), get_hull(&self.lines, &other.lines));
         self.rounds = *self.rounds.start().min(other.rounds.start())..=*self.rounds.end().max(other.rounds.end());
-        self.evidence = self.evidence.max(other.evidence).min(Evidence::Partial);
         for (set, other_set) in self.get_sender_sets().into_iter().zip(other.get_sender_sets()) {
             *set = set.union(&std::mem::take(other_set));
         }
-        (self.difference, self.readings) = (None, PageReadings::new(self.readings.code));
-        self.found_cells.clear();
     }
 
     /// Records that the cell of `term` exists, if it is in the gap's rows. Returns it unless it has been returned before.
@@ -416,20 +439,20 @@ impl Gap {
         list_covered_blocks(&self.get_retained_lines(), pages, geometries)
     }
 
-    /// Records the unread pages of `sender` in `lines` if one of its `entries` there has a tag for the mailbox.
+    /// Records the unread pages of `sender` in `lines` if one of its `entries` there has a tag for the mailbox. Returns whether one has.
     fn match_tags(
         &mut self,
         sender: ClientId,
         mut entries: Vec<Entry>,
         lines: &Range<u64>,
         open_entries: &EntryOpener<'_>,
-    ) {
+    ) -> bool {
         // The tag of a submission of protocol 3 matches every key.
         entries.retain(|entry| !self.rounds.contains(&entry.tag.value().into()));
         if !self.open_senders.contains(sender)
             || open_entries([sender, self.mailbox], &entries, self.rounds.clone()).is_empty()
         {
-            return;
+            return false;
         }
         let geometries = Geometries::new(self.readings.code);
         let short = geometries.get_geometry(PageShape::Short);
@@ -438,6 +461,7 @@ impl Gap {
                 self.tag_matches.insert(sender, line);
             }
         }
+        true
     }
 
     /// Searches a `polled` page, and returns the new cells.
@@ -455,7 +479,7 @@ impl Gap {
             return Vec::new();
         }
         if self.readings.code != code {
-            self.readings = PageReadings::new(code);
+            (self.readings, self.tag_samples) = (PageReadings::new(code), TagSamples::default());
         }
         let entries = Vec::from_iter(
             senders.clone().map(|sender| geometry.read_entries(sender, page.block, cell, lines.clone())),
@@ -467,7 +491,10 @@ impl Gap {
             return Vec::new();
         }
         if page.shape == PageShape::Tags {
-            senders.zip(entries).for_each(|(sender, entries)| self.match_tags(sender, entries, &lines, open_entries));
+            let matches =
+                senders.zip(entries).map(|(sender, entries)| self.match_tags(sender, entries, &lines, open_entries));
+            let match_count = matches.map(usize::from).sum();
+            self.tag_samples.record_page(page.block, match_count);
             return Vec::new();
         }
         let (mut cells, mut subtracted) = (Vec::new(), Vec::new());

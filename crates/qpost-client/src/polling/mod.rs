@@ -19,6 +19,7 @@ mod restarts;
 mod senders;
 mod snapshot;
 mod tag_matches;
+mod tag_samples;
 #[cfg(test)]
 pub mod tests;
 mod v1;

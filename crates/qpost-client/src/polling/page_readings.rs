@@ -86,6 +86,18 @@ impl PageReadings {
         matches!(reading, Reading::Confirmed)
     }
 
+    /// Takes the readings of `other`. Those of each cover only its own `lines`, so it forgets the pages that have lines of both.
+    pub fn merge_readings(&mut self, other: &mut Self, lines: [&Range<u64>; 2]) {
+        if self.code == other.code {
+            self.readings.append(&mut other.readings);
+        }
+        let geometries = Geometries::new(self.code);
+        self.readings.retain(|&(Page { shape, block, .. }, _), _| {
+            let page_lines = geometries.get_geometry(shape).get_lines(block);
+            lines.iter().any(|lines| intersect_rows(lines, &page_lines).is_empty())
+        });
+    }
+
     /// Returns whether confirmed pages have all entries of `sender` in `lines`. `geometries` must be those of `code`.
     pub fn has_confirmed_lines(
         &self,

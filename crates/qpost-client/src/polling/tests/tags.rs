@@ -7,6 +7,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::code::Code;
 use qpost_protocol::keys::Secret;
 use qpost_protocol::parameters::Parameters;
+use qpost_protocol::position::Position;
 use qpost_protocol::table::{CommitLines, Entry, EntryKey, PageGeometry, PageShape, TableExtent};
 
 use super::model::*;
@@ -61,6 +62,44 @@ fn create_large_network() -> ModelNetwork {
 #[test]
 fn none_of_3000_cells_of_strangers_expires_after_3_days_among_50000_clients() {
     assert_no_expiry(create_large_network(), 3 * DAY_ROUNDS, 3000, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "L14")]
+fn none_of_3500_cells_of_strangers_expires_after_3_days_among_50000_clients() {
+    assert_no_expiry(create_large_network(), 3 * DAY_ROUNDS, 3500, 0.0);
+}
+
+#[test]
+fn burst_of_one_commit_is_located_by_samples_after_3_days_among_50000_clients() {
+    let mut model = Model::join_network(create_large_network(), 1, 2 * RETENTION_ROUNDS, 1);
+    model.skip_stored_rows();
+    model.publish_rounds(2 * DAY_ROUNDS, 0, 0);
+    model.publish_rounds(1, 700, 0);
+    model.publish_rounds(DAY_ROUNDS, 0, 0);
+    model.drain_backlog(0);
+    assert!(model.unread.is_empty(), "{} cells expired", model.unread.len());
+}
+
+#[test]
+fn consecutive_gaps_keep_their_sums_when_they_are_merged() {
+    let mut model = Model::start_online(1, ROWS_PER_ROUND, 1);
+    // No page is read while 20 gaps arise.
+    model.alteration_probability = 1.0;
+    for _ in 0..20 {
+        model.publish_rounds(3, 600, 0);
+        model.run_round(0);
+    }
+    assert_eq!(model.backlog.gaps.len(), 16);
+    assert!(model.backlog.gaps.iter().all(|gap| gap.evidence == Evidence::Exact), "a gap has lost its sums");
+    model.alteration_probability = 0.0;
+    while model.backlog.has_gaps() {
+        model.run_round(0);
+    }
+    let is_pending = |position: &Position| {
+        model.backlog.cells.iter(position.row..position.row + 1).any(|(key, _)| key.position == *position)
+    };
+    assert!(model.unread.iter().all(is_pending) && model.backlog.cells.len() == model.unread.len());
 }
 
 #[test]
