@@ -140,7 +140,7 @@ async fn syndromes_remove_the_dealers_of_wrong_values_in_the_second_reshare_of_t
         let results = deliver_with_lanes(&mut network, &preparations, false, (LANES, true), 3).await;
         let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(ClientId(0)).to_vec())).collect();
         mailboxes.push(reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap());
-        assert_eq!(network.take_evidence().remove(0).1.accused, dealers);
+        assert_eq!(network.take_evidence().pop().map(|(_, own)| own.accused).unwrap_or_default(), dealers);
     }
     assert!(mailboxes[0] == mailboxes[1], "the error has changed a partition");
 }
