@@ -173,3 +173,55 @@ The bound is one of this format. Copies of the mailbox would raise B with the ab
 and reshare, and were not built.
 
 The bound does not make L14 a limit. It covers neither the reference network nor the backlogs between 620 and 25,000 cells.
+
+## Partitions, samples and merged gaps
+
+A model built these, and another reviewed the servers' part of the partitions without an objection. L14 remains open. The figures are from the reading
+model, with 1% of the fetches lost and one seed each.
+
+| 50,000 clients, cells of strangers in 3 days away | expired before | now | rounds until the last |
+|---|---|---|---|
+| 700, spread evenly | Most | 0 | 146 |
+| 3,000, likewise | Not run | 0 | 1,026 |
+| 3,400, likewise | Not run | 769 | |
+| 700 in one commit | 662, with partitions alone | 0 | 1,928 |
+| 6,000 in six hours | Not run | 0 | 6,548 |
+
+**Partitions.** The proof above shows that the servers must keep more about an absent client. They now keep
+[seven sets of sums](../../docs/protocol/sender-table.md#partitions), and each commit delivers to one. The product of the delivery thus stays the same, and
+the others need only a linear reshare. They are part of the one result of a commit, so tags, recovery and restarts cover them. A mailbox of 0.4.0 becomes
+the first partition, and a client's snapshot only gains elements, so no stored format has a new version.
+
+**Samples.** A burst in one commit overflows its partition, and a search from the oldest line never reached it. A search that is slower than expiry now
+reads 24 pages of each block, and then first the blocks with over three times the mean density of matches.
+
+**Merged gaps.** At 200 cells per round, a gap arises every four rounds, and the seventeenth merged two without their sums. Every page then needed two
+readings. Consecutive gaps now add their sums. With 5,000 clients, a burst of 55,000 needs 2,591 polls of pages instead of 5,154, and 324 cells expire
+instead of 1,271.
+
+**Tests.** `none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients`, which was expected to fail, the same with 3,000,
+`burst_of_one_commit_is_located_by_samples_after_3_days_among_50000_clients` and `consecutive_gaps_keep_their_sums_when_they_are_merged`. The tests in
+the files `partitions.rs` of `qpost-mpc` and `qpost-server` force partitions on small networks. No network with partitions has run on real processes.
+
+**Cost.** It is calculated by `qpost plan`. Networks of up to 6,552 clients pay nothing. The others store and fsync seven times the shares of the
+mailboxes, which is 10 MB per server with 1,000 servers and 50,000 clients. A client's backlog grows by 35 KB per mailbox.
+
+| servers, clients | MB per server and round | with narrow lanes | KB per client and round |
+|---|---|---|---|
+| 100, 10,000 | 191 instead of 179 | 351 instead of 205 | 69 instead of 66 |
+| 500, 6,553 | 30.9 instead of 29.2 | 55.5 instead of 33.5 | 72 instead of 70 |
+| 500, 20,000 | 98 instead of 93 | 169 instead of 104 | 94 instead of 92 |
+| 1,000, 50,000 | 170 instead of 164 | 265 instead of 183 | 114 instead of 112 |
+
+A failed attempt causes 64 rounds with narrow lanes, so such a network needs that reserve on its links.
+
+| not kept | why |
+|---|---|
+| A partition for each 512 cells of the fixed rate, which is 127 | By extrapolation, 300 MB per round in the large network, and 1.9 GB with narrow lanes |
+| Copies that are reshared in turn, or published under a pad | The first needs a set of holders for each copy in the ledger, and the second a pad that servers can compute for an absent client. Neither was built. |
+| Hints to recent recipients in a sender's dummy entries | A colluding recipient would see when that sender writes to others. |
+| All returning clients download the tags. | A calculated 860 MB after 3 days, with or without mail |
+| The cell of the fullest residue of a sweep goes first (built) | 5 cells of 50,000 expired instead of 11, but 5 of a slower burst of 55,000 instead of 2. |
+
+The bound of the search now applies only to networks without partitions. With seven, B is 272,118 bits, and the bound exceeds the fixed rate. No
+proof covers their backlogs from 3,400 cells on.
