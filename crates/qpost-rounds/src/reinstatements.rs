@@ -15,7 +15,9 @@ use qpost_protocol::{ClientId, ClientSet};
 use crate::error::Result;
 use crate::public_files::{PublicFiles, write_record_file};
 use crate::query::ServerQuery;
-use crate::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, count_sample_majority};
+use crate::revocations::{
+    Revocations, count_confirming_senders, count_sample_majority, get_sample_size, start_page_requests,
+};
 use crate::session::Session;
 use crate::stored_orders::store_orders;
 use crate::sync::read_replaceable_record;
@@ -51,7 +53,8 @@ async fn download_agreed_page(
     length: usize,
 ) -> Option<Vec<Signed<Order>>> {
     let request = Request::GetRevocations { start_index: start_index as u32 };
-    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+    let mut query = ServerQuery::with_sample_size(session, view, get_sample_size(view), &request);
+    start_page_requests(&mut query, view);
     let mut sender_counts = BTreeMap::<_, usize>::new();
     loop {
         let Response::Revocations(mut page) = query.receive_response().await?.response else { continue };

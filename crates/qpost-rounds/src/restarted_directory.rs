@@ -19,7 +19,9 @@ use crate::directory::Directory;
 use crate::error::Result;
 use crate::public_files::{PublicFiles, write_record_file};
 use crate::query::ServerQuery;
-use crate::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, download_revocations};
+use crate::revocations::{
+    Revocations, count_confirming_senders, download_revocations, get_sample_size, start_sample_requests,
+};
 use crate::session::Session;
 use crate::sync::{read_replaceable_record, receive_page};
 use crate::view::View;
@@ -276,9 +278,9 @@ async fn download_confirmed_page(
 
 /// Returns whether enough key holders to include an honest one answer `request` with `digest`.
 async fn confirm_digest(session: &Session, view: &View, request: &Request, digest: Digest) -> bool {
-    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, request);
+    let mut query = ServerQuery::with_sample_size(session, view, get_sample_size(view), request);
     let (min_sender_count, mut sender_count, mut other_count) = (count_confirming_senders(view), 0, 0);
-    query.start_requests(min_sender_count - 1);
+    start_sample_requests(&mut query, min_sender_count - 1);
     while sender_count.max(other_count) < min_sender_count
         && let Some(exchange) = query.receive_response().await
     {

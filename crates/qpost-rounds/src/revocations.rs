@@ -21,9 +21,10 @@ use crate::session::Session;
 use crate::stored_orders::store_orders;
 use crate::view::View;
 
-/// The key holders that are asked for one page at most. A fifth of all are a majority of these with a probability
-/// below 4e-5.
-pub const SAMPLE_SIZE: usize = 32;
+/// The fewest key holders of a sample, if the epoch has that many.
+const MIN_SAMPLE_SIZE: usize = 32;
+/// The requests of a sample that run at once, unless servers are slow to answer.
+const CONCURRENT_REQUEST_COUNT: usize = MIN_SAMPLE_SIZE / 2 + 1;
 /// The age in rounds of the latest check at which a sample is asked, and that at which mail is held.
 pub const RENEWED_CHECK_ROUNDS: u64 = 2;
 pub const MAX_CHECK_ROUNDS: u64 = 3;
@@ -35,8 +36,13 @@ pub fn has_recent_check(session: &Session, view: &View, max_rounds: u64) -> bool
     check_millis.is_some_and(|check_millis| check_millis.abs_diff(session.get_local_time()) <= max_age_millis)
 }
 
+/// Returns the key holders that one query asks at most. t of them are never a majority.
+pub fn get_sample_size(view: &View) -> usize {
+    MIN_SAMPLE_SIZE.max(2 * view.epoch.threshold + 1).min(view.epoch.holders.len())
+}
+
 pub fn count_sample_majority(view: &View) -> usize {
-    view.epoch.holders.len().min(SAMPLE_SIZE) / 2 + 1
+    get_sample_size(view) / 2 + 1
 }
 
 /// Returns the number of sampled key holders that includes an honest one.
@@ -44,7 +50,20 @@ pub fn count_confirming_senders(view: &View) -> usize {
     count_sample_majority(view).min(view.epoch.threshold + 1)
 }
 
-/// Returns what `select_answer` accepts from most of a sample of key holders, or `None` if that takes over half a round.
+/// Contacts `answer_count` servers of `query` at once, up to [`CONCURRENT_REQUEST_COUNT`]. If more must answer, those that
+/// have stopped would soon occupy all requests, so each timeout then doubles them.
+pub fn start_sample_requests(query: &mut ServerQuery, answer_count: usize) {
+    query.has_exponential_hedging = answer_count > CONCURRENT_REQUEST_COUNT;
+    query.start_requests(answer_count.min(CONCURRENT_REQUEST_COUNT));
+}
+
+/// Starts the concurrent requests of a download of pages, if one request after another would take rounds.
+pub fn start_page_requests(query: &mut ServerQuery, view: &View) {
+    start_sample_requests(query, count_confirming_senders(view).saturating_sub(CONCURRENT_REQUEST_COUNT));
+}
+
+/// Returns what `select_answer` accepts from most of a sample of key holders, or `None` if that takes over half a round per
+/// [`CONCURRENT_REQUEST_COUNT`] answers, or over [`RENEWED_CHECK_ROUNDS`].
 pub async fn collect_sample_answers<T>(
     session: &Session,
     view: &View,
@@ -52,8 +71,8 @@ pub async fn collect_sample_answers<T>(
     select_answer: impl Fn(Response) -> Option<T>,
 ) -> Option<Vec<T>> {
     let majority_count = count_sample_majority(view);
-    let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, request);
-    query.start_requests(majority_count);
+    let mut query = ServerQuery::with_sample_size(session, view, get_sample_size(view), request);
+    start_sample_requests(&mut query, majority_count);
     let collect_answers = async {
         let mut answers = Vec::new();
         while answers.len() < majority_count {
@@ -61,7 +80,9 @@ pub async fn collect_sample_answers<T>(
         }
         Some(answers)
     };
-    tokio::time::timeout(view.get_parameters().get_round_duration() / 2, collect_answers).await.ok()?
+    let half_round_count = majority_count.div_ceil(CONCURRENT_REQUEST_COUNT).min(2 * RENEWED_CHECK_ROUNDS as usize);
+    let timeout = view.get_parameters().get_round_duration() / 2 * half_round_count as u32;
+    tokio::time::timeout(timeout, collect_answers).await.ok()?
 }
 
 /// Asks a sample of key holders for the revocations after the first `known_count`, and returns the highest total that one
@@ -116,7 +137,7 @@ pub async fn download_revocations(
             break;
         }
         let request = Request::GetRevocations { start_index: start_index as u32 };
-        let mut query = ServerQuery::with_sample_size(session, view, SAMPLE_SIZE, &request);
+        let mut query = ServerQuery::with_sample_size(session, view, get_sample_size(view), &request);
         let (mut page, mut sender_counts, mut answer_count) =
             (Revocations::default(), BTreeMap::<ClientId, usize>::new(), 0);
         let mut target_sender_counts = BTreeMap::<Target<ClientId>, usize>::new();
@@ -130,6 +151,10 @@ pub async fn download_revocations(
             };
             let Response::Revocations(orders) = exchange.response else { continue };
             answer_count += 1;
+            // The first answer suffices for the organizer's orders.
+            if answer_count == 2 {
+                start_page_requests(&mut query, view);
+            }
             let targets = admitted.clone();
             let verify_page =
                 move |files: &PublicFiles| (list_revoked_clients(files.identity.network, &targets, &orders), orders);
@@ -176,7 +201,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "S686")]
     fn order_of_an_online_key_needs_more_senders_than_the_threshold_of_500_servers() {
         let key = ExchangeKey([1; 32]);
         let endpoint = Endpoint { address: String::new(), transport_key: key };

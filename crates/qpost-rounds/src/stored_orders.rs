@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::error::Result;
 use crate::public_files::{PublicFiles, write_record_file};
-use crate::revocations::{Revocations, SAMPLE_SIZE, count_confirming_senders, download_revocations};
+use crate::revocations::{Revocations, count_confirming_senders, download_revocations, get_sample_size};
 use crate::session::Session;
 use crate::sync::read_replaceable_record;
 use crate::view::View;
@@ -115,7 +115,8 @@ async fn repeat_orders(session: &Session, view: &View) -> bool {
     let unix_millis = view.get_parameters().get_round_time(view.statement.round, 0.0);
     orders.retain(|order| order.value.get_permit().is_none_or(|permit| permit.expiry_unix_millis >= unix_millis));
     for batch in orders.chunks(BATCH_ORDERS) {
-        let mut holders = Vec::from_iter(view.epoch.holders.sample(&mut *session.public_rng.lock(), SAMPLE_SIZE));
+        let mut holders =
+            Vec::from_iter(view.epoch.holders.sample(&mut *session.public_rng.lock(), get_sample_size(view)));
         let mut answer_count = 0;
         while answer_count < count_confirming_senders(view).min(MAX_ANSWER_COUNT) {
             let Some(holder) = holders.pop() else { return false };
