@@ -135,7 +135,7 @@ impl LedgerState {
             get_healthy_quorum(state.members.len(), state.derive_order_threshold(new)) <= reduced.members.len()
         };
         let threshold = reduced.derive_order_threshold(new);
-        if threshold < self.threshold && has_quorum(&reduced) && !has_quorum(self) {
+        if has_quorum(&reduced) && (self.rules >= Rules::V5 || (threshold < self.threshold && !has_quorum(self))) {
             let removable = self.find_removable_members(threshold);
             self.remove_members(|id, _| removable.contains(id));
         }
