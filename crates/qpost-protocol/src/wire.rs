@@ -386,4 +386,7 @@ pub enum Refusal {
     /// An online key has revoked the client, and the organizer has revoked that key.
     #[error("it is suspended: it was revoked with a key that the organizer no longer trusts")]
     Suspended,
+    /// The join would leave too few signers, or too few of the recent servers as members. The initiator should retry.
+    #[error("the ledger needs a few rounds to complete the latest joins and departures")]
+    JoinDelayed,
 }

@@ -12,7 +12,7 @@ use qpost_protocol::parameters::get_product_quorum;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
 const KEY_COLLECTION_ROUNDS: Round = 3;
@@ -204,6 +204,28 @@ impl LedgerState {
     /// Returns whether the member `id` has no key of the signer set, and further losses endanger that set until its handover.
     pub fn is_signer_key_needed(&self, id: ServerId) -> bool {
         self.members.contains_key(&id) && !self.get_usable_signers().contains(id) && self.is_signer_set_fragile()
+    }
+
+    /// Returns whether any member [needs a key](Self::is_signer_key_needed) of the signer set.
+    pub(super) fn is_handover_urgent(&self) -> bool {
+        !self.get_member_set().is_subset(&self.get_usable_signers()) && self.is_signer_set_fragile()
+    }
+
+    /// Returns whether a join that leads to `member_count` members waits until a handover has made earlier newcomers signers,
+    /// because the current ones would not survive a crash of 30%. A member that withholds its next key delays no join for long.
+    pub(super) fn must_await_handover(&self, member_count: usize) -> bool {
+        let (chain, present) = (&self.chain, self.get_present_members());
+        let is_key_expected = |id: ServerId| {
+            chain.announcements.contains_key(&id)
+                || self.round.saturating_sub(chain.element_round) < KEY_COLLECTION_ROUNDS
+                || self.committed.as_ref().is_none_or(|committed| !committed.participants.contains(id))
+        };
+        self.rules >= Rules::V5
+            && !self.is_stalled(self.round)
+            && self
+                .count_spare_signers(&present)
+                .is_some_and(|count| count < self.count_tolerated_crashes(member_count))
+            && present.difference(&self.get_usable_signers()).iter().any(is_key_expected)
     }
 
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, has a key that

@@ -32,7 +32,7 @@ pub struct MemberPeak {
     /// The stage and the count of each commit that no later one has reached. The counts decrease strictly, so there are at
     /// most as many entries as servers.
     pub(super) samples: VecDeque<(u64, usize)>,
-    /// The stage at which each recent server was removed by its notice of departure.
+    /// The stage at which each recent server was removed by its notice of departure, or replaced by a new server.
     pub(super) notice_stages: BTreeMap<ServerId, u64>,
 }
 
@@ -54,9 +54,31 @@ impl LedgerState {
         self.member_peak.get_max_count().max(self.members.len())
     }
 
+    /// Returns the servers that the floor refers to. The peak lacks the new servers that have replaced recent ones, which
+    /// may only sleep. Without them, a join before a group is silent would cost that group one more member than a later join.
+    fn count_floor_servers(&self) -> usize {
+        let removed = self.member_peak.notice_stages.keys().filter(|id| !self.members.contains_key(id));
+        let recent_count = if self.rules >= Rules::V5 { self.members.len() + removed.count() } else { 0 };
+        self.get_peak_member_count().max(recent_count)
+    }
+
     /// Returns by how many the members exceed the floor.
     pub(super) fn count_members_above_floor(&self) -> usize {
-        self.members.len().saturating_sub(get_member_floor(self.get_peak_member_count()))
+        self.members.len().saturating_sub(get_member_floor(self.count_floor_servers()))
+    }
+
+    /// Returns whether a new server replaces a recent one below the peak. That must leave the floor intact, unless a whole group
+    /// is already silent, so that the recent server is no part of it.
+    pub(super) fn can_replace_recent_member(&self) -> bool {
+        self.rules < Rules::V5
+            || self.members.len() >= get_member_floor(self.count_floor_servers() + 1)
+            || self.count_present_and_silent().1 >= self.count_kept_group_members().max(1)
+    }
+
+    /// Returns the members that the floor keeps of an absent 30%.
+    fn count_kept_group_members(&self) -> usize {
+        let peak_count = self.get_peak_member_count();
+        (get_member_floor(peak_count) + get_crash_tolerance(peak_count)).saturating_sub(peak_count)
     }
 
     /// Returns whether `kept_count` silent members complete a consensus quorum after a change of turn: they are part of 30% of
@@ -75,11 +97,21 @@ impl LedgerState {
 
     /// Returns whether a join must not replace a silent member, because a change of turn may need all of them.
     pub(super) fn are_silent_members_needed(&self) -> bool {
-        let (present_count, silent_count) = self.count_present_and_silent();
+        self.are_absent_members_needed(self.count_present_and_silent().1)
+    }
+
+    /// Returns whether that would hold once all inactive members are silent. Until then they count toward the peak, so a join
+    /// beside them would raise that, and waits instead.
+    pub(super) fn are_inactive_members_needed(&self) -> bool {
+        self.are_absent_members_needed(self.members.values().filter(|member| !member.is_active()).count())
+    }
+
+    fn are_absent_members_needed(&self, absent_count: usize) -> bool {
+        let present_count = self.members.len() - absent_count;
         // The rounding of 30% makes `has_turn_quorum` need one more member after some joins, and a removal is final.
-        let needs_all = |join_count| !self.has_turn_quorum(present_count + join_count, silent_count.saturating_sub(1));
+        let needs_all = |join_count| !self.has_turn_quorum(present_count + join_count, absent_count.saturating_sub(1));
         self.rules >= Rules::V5
-            && self.has_turn_quorum(present_count + 1, silent_count)
+            && self.has_turn_quorum(present_count + 1, absent_count)
             && (1..=ROUNDING_PERIOD_JOINS).any(needs_all)
             && self.survives_loss_of_silent(self.members.len() + 1)
     }
@@ -106,8 +138,7 @@ impl LedgerState {
     pub(super) fn remove_silent_members(&mut self) {
         let mut silent = Vec::from_iter(self.members.iter().filter(|(_, member)| member.is_silent()));
         silent.sort_by_key(|(_, member)| member.missed_commit_count);
-        let peak_count = self.get_peak_member_count();
-        let kept_count = (get_member_floor(peak_count) + get_crash_tolerance(peak_count)).saturating_sub(peak_count);
+        let kept_count = self.count_kept_group_members();
         let kept_absences = u64::from(DEPARTURE_COMMITS) + 1..self.get_peak_commit_count();
         let removable = silent.iter().enumerate().filter(|(index, (_, member))| {
             index + kept_count < silent.len() || !kept_absences.contains(&member.missed_commit_count.into())

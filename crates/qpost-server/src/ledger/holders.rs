@@ -168,13 +168,17 @@ impl LedgerState {
         let present = self.get_present_members();
         let has_newcomers =
             self.committed.as_ref().is_some_and(|committed| !present.is_subset(&committed.participants));
-        let absent_count = member_count.saturating_sub(present.len() + 1);
-        let crash_count = get_crash_tolerance(member_count).saturating_sub(absent_count);
         self.rules >= Rules::V5
             && has_newcomers
             && threshold > self.commits.threshold
             && !self.is_stalled(self.round)
-            && self.count_spare_commit_holders(&present, threshold) < Some(crash_count)
+            && self.count_spare_commit_holders(&present, threshold) < Some(self.count_tolerated_crashes(member_count))
+    }
+
+    /// Returns the present members that may still crash after a join that leads to `member_count` members.
+    pub(super) fn count_tolerated_crashes(&self, member_count: usize) -> usize {
+        let absent_count = member_count.saturating_sub(self.get_present_members().len() + 1);
+        get_crash_tolerance(member_count).saturating_sub(absent_count)
     }
 
     /// Returns the members that have reported the loss of their keys of the current epoch.

@@ -50,8 +50,10 @@ impl LedgerState {
             let (server, transaction) = (&request.credential.admission, request.build_transaction());
             require_condition(!state.members.contains_key(&server.get_id()), Refusal::Rejected)?;
             match state.check_transaction(&transaction, round) {
-                // No commit can separate these joins, so none waits for one.
-                Err(Refusal::OperatorLimit | Refusal::ThresholdDelayed) => state.check_join_threshold(server)?,
+                // No commit or handover can separate these joins, so none waits for one.
+                Err(Refusal::OperatorLimit | Refusal::ThresholdDelayed | Refusal::JoinDelayed) => {
+                    state.check_join_threshold(server)?
+                }
                 result => result?,
             }
             state.apply_transaction(&transaction);

@@ -12,7 +12,7 @@ use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::incarnations::IncarnationRecord;
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
 
 /// The consecutive commits that a server may miss before it leaves the membership, if the floor allows that.
@@ -121,11 +121,11 @@ impl LedgerState {
 
     /// Returns the member that leaves when `server` joins.
     fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        let is_new = self.is_new_server(server);
         // Silent members may have just returned, and servers that return together must not replace each other.
         if self.members.len() < self.get_peak_member_count() {
-            let is_new = !self.departures.servers.contains_key(&server.get_id());
             let failed = self.members.iter().find(|(_, member)| is_new && !member.is_active() && !member.is_silent());
-            return failed.map(|(&id, _)| id);
+            return failed.map(|(&id, _)| id).filter(|_| self.can_replace_recent_member());
         }
         // A member that missed the latest commit may have returned during the stall.
         if self.find_unresponsive_members().is_some() {
@@ -135,12 +135,24 @@ impl LedgerState {
                 .next()
                 .or_else(|| self.find_spare_member(server));
         }
+        // A new server waits for a higher threshold. A former member may be needed to allow that, and adds no server to a turn.
         let is_kept = |id: &ServerId| {
             self.members[id].is_silent()
                 && self.are_silent_members_needed()
-                && self.check_threshold_rise(server, self.derive_join_threshold(None)).is_ok()
+                && (is_new || self.check_threshold_rise(server, self.derive_join_threshold(None)).is_ok())
         };
         self.find_replaced_member().map_or_else(|| self.find_spare_member(server), |id| (!is_kept(&id)).then_some(id))
+    }
+
+    fn is_new_server(&self, server: &ServerAdmission) -> bool {
+        !self.departures.servers.contains_key(&server.get_id())
+    }
+
+    /// Returns the member that `server` replaces if `server` is new, and that member is one of the recent servers.
+    fn find_replaced_recent_member(&self, server: &ServerAdmission) -> Option<ServerId> {
+        let is_recent = |id: &ServerId| !self.members[id].is_silent() && !self.members[id].is_active();
+        let is_counted = self.rules >= Rules::V5 && self.is_new_server(server) && !self.is_stalled(self.round);
+        self.select_replaced_member(server).filter(|id| is_counted && is_recent(id))
     }
 
     fn is_returning_holder(&self, server: &ServerAdmission) -> bool {
@@ -200,7 +212,13 @@ impl LedgerState {
         self.check_join_threshold(server)?;
         let member_count = self.members.len() + usize::from(replaced.is_none());
         let must_wait = self.must_await_commit(member_count, self.derive_join_threshold(replaced));
-        require_condition(!must_wait, Refusal::ThresholdDelayed)
+        require_condition(!must_wait, Refusal::ThresholdDelayed)?;
+        let is_delayed = match replaced {
+            Some(_) if self.members.len() < self.get_peak_member_count() => false,
+            Some(_) => self.find_replaced_recent_member(server).is_some() && self.are_inactive_members_needed(),
+            None => self.must_await_handover(member_count),
+        };
+        require_condition(!is_delayed, Refusal::JoinDelayed)
     }
 
     /// Checks that the stored mail allows the threshold that follows the join of `server`.
@@ -221,6 +239,9 @@ impl LedgerState {
 
     pub(super) fn add_member(&mut self, server: &ServerAdmission) {
         if let Some(replaced) = self.select_replaced_member(server) {
+            if self.find_replaced_recent_member(server).is_some() {
+                self.member_peak.notice_stages.insert(replaced, self.stage);
+            }
             self.remove_members(|id, _| id == replaced);
         }
         if !self.is_returning_holder(server) {

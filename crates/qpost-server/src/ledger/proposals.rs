@@ -1,5 +1,6 @@
 //! What this server knows that the ledger has not recorded yet.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 
 use qpost_protocol::admission::Order;
@@ -112,13 +113,16 @@ impl Proposals {
     /// wait for the next commit unless they exceed one block, as they do when all members of a large network send one.
     /// During a stall, the row reports of one round share a block in the next.
     pub fn needs_block(&self, state: &LedgerState, round: Round) -> bool {
+        let is_handover_urgent = LazyCell::new(|| state.is_handover_urgent());
         self.transactions.len() > MAX_BLOCK_TRANSACTIONS
             || self.iter_transactions().any(|pooled| {
                 let is_routine = match &pooled.transaction {
                     Transaction::AnnounceKey(announcement) => {
                         !announcement.value.is_current_key_lost && announcement.value.incarnation_change.is_none()
                     }
-                    Transaction::AnnounceChainKey(announcement) => !announcement.value.is_current_key_lost,
+                    Transaction::AnnounceChainKey(announcement) => {
+                        !announcement.value.is_current_key_lost && !*is_handover_urgent
+                    }
                     Transaction::ReleaseEpoch(_) | Transaction::ReportEncoding(_) | Transaction::RecordSlot(_) => true,
                     Transaction::ReportRows(report) => !state.is_stalled(round) || report.value.round >= round,
                     _ => false,

@@ -199,9 +199,10 @@ impl LedgerState {
         Validators { members: members.collect(), proposers: self.get_active_members() }
     }
 
-    /// Returns whether the join of `server` must wait, because it would raise the threshold.
-    pub fn is_join_delayed(&self, server: &ServerAdmission) -> bool {
-        self.check_join_limits(server) == Err(Refusal::ThresholdDelayed)
+    /// Returns the reason if the join of `server` must wait.
+    pub fn find_join_delay(&self, server: &ServerAdmission) -> Option<Refusal> {
+        let refusal = self.check_join_limits(server).err();
+        refusal.filter(|refusal| matches!(refusal, Refusal::ThresholdDelayed | Refusal::JoinDelayed))
     }
 
     /// Returns the latest committed round, or 0 if there is none.

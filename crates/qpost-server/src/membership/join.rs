@@ -160,6 +160,7 @@ impl BootstrapPeer {
             Ok(_) | Err(JoinError::Refused(Refusal::NotAdmitted)) => Ok(None),
             Err(JoinError::Refused(
                 refusal @ (Refusal::ThresholdDelayed
+                | Refusal::JoinDelayed
                 | Refusal::ReplacementDelayed
                 | Refusal::OperatorLimit
                 | Refusal::Rejected),

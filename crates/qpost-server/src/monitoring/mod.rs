@@ -84,7 +84,9 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
     // Every server lacks the rows of the latest commit for a moment.
     let lanes = state.codes.polled_lanes;
     let connected = monitoring.context.mesh.get_connected();
-    let is_absent = |&&id: &&_| !connected.contains(id) && state.epoch.find_holder_index(id).is_none();
+    // The monitor asks the key holders of the certified epoch, and counts the absent ones among those itself.
+    let is_unasked = |id| state.find_certified_epoch().is_some_and(|epoch| epoch.find_holder_index(id).is_none());
+    let is_absent = |&&id: &&_| !connected.contains(id) && is_unasked(id);
     HealthReport {
         lacks_recent_rows: !recent_rows.into_iter().all(|rows| recent_store.has_rows(rows)),
         reply_quorum: FetchScheme::from_epoch(&state.epoch).get_reply_quorum(FetchWidth::Narrow),

@@ -255,3 +255,16 @@ fn joining_server_downloads_a_snapshot_that_takes_longer_than_the_response_timeo
     cluster.run_rounds(30);
     assert!(cluster.servers[joined].log.lock().status.is_some(), "the server has no snapshot");
 }
+
+#[test]
+fn mail_is_read_after_a_crash_of_30_percent_directly_after_the_fourth_of_four_joins() {
+    let mut cluster = start_network(14, 10);
+    (0..4).for_each(|_| _ = cluster.add_server());
+    let log = cluster.servers[9].log.clone();
+    let has_joined = || log.lock().status.as_ref().is_some_and(|status| status.member_count == 14);
+    cluster.simulation.run_until(6 * ROUND, has_joined).unwrap();
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(6);
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(6);
+}

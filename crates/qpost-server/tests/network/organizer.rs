@@ -251,6 +251,33 @@ fn monitor_counts_no_spare_server_while_too_few_signers_or_voters_have_their_dis
     }
 }
 
+/// The signers withhold their signatures, so the latest certified epoch has the crashed servers and no newcomer.
+#[test]
+fn monitor_counts_each_crashed_server_once_while_no_epoch_is_certified() {
+    struct SignatureEraser;
+
+    impl qpost_server::Observer for SignatureEraser {
+        fn intercept_payload(&self, _: qpost_protocol::ServerId, step: &str, payload: &mut Vec<u8>) {
+            // A signature of a statement has the height and 64 bytes.
+            if step == "ledger" && (65..70).contains(&payload.len()) {
+                payload.clear();
+            }
+        }
+    }
+
+    let mut cluster = Cluster::start_network(17, 10, ParameterChanges::default());
+    let members = query_members(&mut cluster);
+    cluster.network.organizer.import_membership(members).unwrap();
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(SignatureEraser)));
+    (0..3).for_each(|_| _ = cluster.add_server());
+    cluster.wait_for_status(9, 3, |status| status.member_count == 13);
+    cluster.crash_servers(0..4);
+    cluster.run_rounds(8);
+    let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
+    let health = query_health(&mut cluster, credential, None).unwrap();
+    assert_eq!((health.is_delivering, health.reading_spare_count), (Some(false), Some(4)), "{health:#?}");
+}
+
 /// Servers 10 to 14 have the operators of servers 0 to 4, which the restart keeps.
 fn restart_without_second_servers(changes: ParameterChanges) -> Cluster {
     let mut cluster = Cluster::start_network(19, 10, changes);

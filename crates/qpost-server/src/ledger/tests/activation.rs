@@ -109,7 +109,15 @@ fn epochs_after_the_activation_have_the_input_lanes_that_survive_any_crash() {
 #[test]
 fn ledger_tests_pass_under_the_rules_of_protocol_version_4() {
     // These test the rules of version 5.
-    let skipped = ["::activation::", "growth_by_a_seventh", "growth_by_up_to_15_percent"];
+    let skipped = [
+        "::activation::",
+        "growth_by_a_seventh",
+        "growth_by_up_to_15_percent",
+        "::joins::",
+        "first_rounds_of_a_turn",
+        "removes_all_absent_members",
+        "directly_after_four_joins",
+    ];
     let output = std::process::Command::new(std::env::current_exe().unwrap())
         .args(["ledger::", "--test-threads=2"])
         .args(skipped.iter().flat_map(|name| ["--skip", name]))

@@ -17,7 +17,7 @@ pub fn open_chain_store(checkpoint: Option<Checkpoint>) -> ChainStore {
 }
 
 /// Returns the state after the certification of the first epoch.
-fn create_certified_state(server_count: u16) -> LedgerState {
+pub(super) fn create_certified_state(server_count: u16) -> LedgerState {
     let mut state = create_genesis_state(server_count);
     state.run_transactions(Vec::new());
     state.try_certify(usize::MAX).unwrap();
@@ -48,7 +48,7 @@ impl LedgerState {
     }
 
     /// Returns whether `servers` have the weight for a certificate of the current set.
-    fn has_signer_quorum(&self, servers: &ServerSet) -> bool {
+    pub(super) fn has_signer_quorum(&self, servers: &ServerSet) -> bool {
         let signers = self.chain.iter_signers().filter(|(id, _)| servers.contains(*id));
         let (keys, set) = (BTreeSet::from_iter(signers.map(|(_, key)| key)), self.chain.get_signers());
         set.keys.iter().filter(|key| keys.contains(key)).count() >= set.get_quorum()
@@ -77,8 +77,16 @@ impl LedgerState {
         servers.iter().map(create_announcement).collect()
     }
 
-    fn announce_chain_keys(&mut self, servers: &ServerSet, lost: &ServerSet) {
+    pub(super) fn announce_chain_keys(&mut self, servers: &ServerSet, lost: &ServerSet) {
         self.run_transactions(self.create_chain_announcements(servers, lost));
+    }
+
+    pub(super) fn hand_over_to_present_members(&mut self) {
+        let announced = self.chain.announcements.keys().copied().collect();
+        self.announce_chain_keys(&self.get_present_members().difference(&announced), &ServerSet::default());
+        while self.chain.pending.is_some() {
+            self.try_certify(usize::MAX).unwrap();
+        }
     }
 
     /// Announces the keys of all members, and certifies every statement that follows.
@@ -396,7 +404,6 @@ fn no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds
 }
 
 #[test]
-#[should_panic(expected = "H687")]
 fn signers_survive_a_crash_of_30_percent_directly_after_four_joins() {
     let mut state = create_certified_state(10);
     (10..14).for_each(|id| _ = state.try_join(id));

@@ -15,14 +15,14 @@ enum Remedy {
     Restart,
 }
 
-fn create_minute_state(server_count: u16) -> LedgerState {
+pub(super) fn create_minute_state(server_count: u16) -> LedgerState {
     let parameters = Parameters::derive_defaults(server_count.into(), 8, Duration::from_secs(60), 0);
     create_state_with_parameters(server_count, parameters)
 }
 
 impl LedgerState {
     /// Applies only the rules of the membership for `commit_count` commits.
-    fn record_commits(&mut self, commit_count: usize, participants: &ServerSet) {
+    pub(super) fn record_commits(&mut self, commit_count: usize, participants: &ServerSet) {
         for _ in 0..commit_count {
             self.record_participation(participants);
             self.stage += 1;
@@ -36,7 +36,7 @@ impl LedgerState {
         self.member_peak = Default::default();
     }
 
-    fn has_ledger_quorum(&self, servers: &ServerSet) -> bool {
+    pub(super) fn has_ledger_quorum(&self, servers: &ServerSet) -> bool {
         3 * self.get_member_set().intersection(servers).len() > 2 * self.members.len()
     }
 
@@ -251,7 +251,6 @@ fn growth_by_up_to_15_percent_during_a_turn_leaves_a_ledger_quorum_whether_the_g
 }
 
 #[test]
-#[should_panic(expected = "H231")]
 fn any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn() {
     let mut state = create_minute_state(16);
     state.run_rounds(1, &create_set(0..16));
@@ -263,7 +262,6 @@ fn any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_
 }
 
 #[test]
-#[should_panic(expected = "W681")]
 fn order_that_ends_a_stall_removes_all_absent_members() {
     let mut state = create_minute_state(18);
     state.threshold = 4;

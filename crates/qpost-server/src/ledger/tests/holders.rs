@@ -391,7 +391,7 @@ fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
 fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     let mut state = create_genesis_state(5);
     (5..9).for_each(|id| state.try_join(id).unwrap());
-    state.run_rounds(5, &create_set(0..3).union(&create_set(5..9)));
+    state.shrink_membership(&create_set(0..3).union(&create_set(5..9)));
     (9..11).for_each(|id| state.try_join(id).unwrap());
     state.run_rounds(2, &state.get_member_set());
     [0..3, 5..11].into_iter().for_each(|ids| state.report_rows(ids));

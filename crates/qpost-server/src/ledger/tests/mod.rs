@@ -12,6 +12,7 @@ mod fuzz_targets;
 mod grants;
 mod holders;
 mod incarnations;
+mod joins;
 mod orders;
 mod outages;
 mod properties;
@@ -37,6 +38,7 @@ use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, Sig
 use qpost_protocol::lineage::{RestartPermit, Start, StartCertificate, compute_keys_digest};
 use qpost_protocol::parameters::{CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::restart::RestartOrder;
+use qpost_protocol::wire::Refusal;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use super::block::{Action, Block, RoundResult, Transaction};
@@ -144,7 +146,16 @@ impl LedgerState {
         Ok(())
     }
 
+    /// Runs the handover for which the join waits, if there is one, as the members would.
     fn try_join_as(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
+        let is_delayed = self.check_join(&create_admission(id, operator)) == Err(Refusal::JoinDelayed);
+        if is_delayed && self.must_await_handover(self.members.len() + 1) {
+            self.hand_over_to_present_members();
+        }
+        self.try_immediate_join(id, operator)
+    }
+
+    fn try_immediate_join(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
         let admission = Box::new(create_admission(id, operator));
         self.try_transaction(Transaction::JoinServer(admission, create_announcement(id, self.round)))
     }

@@ -7,7 +7,6 @@ use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::table::TableExtent;
-use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -57,8 +56,8 @@ fn report_commit(publisher: &Publisher, state: &LedgerState) {
     // A commit does not end the wait of a server whose join is delayed.
     if state.members.contains_key(&publisher.context.id) {
         publisher.context.progress.lock().waiting_reason = None;
-    } else if state.is_join_delayed(&publisher.context.identity.admission) {
-        let reason = format!("cannot join yet: {}", Refusal::ThresholdDelayed);
+    } else if let Some(refusal) = state.find_join_delay(&publisher.context.identity.admission) {
+        let reason = format!("cannot join yet: {refusal}");
         publisher.context.progress.lock().waiting_reason.get_or_insert(reason);
     }
 }

@@ -1,0 +1,85 @@
+//! Joins leave a network that survives the absence of 30% of its servers.
+
+use super::chain::create_certified_state;
+use super::floor::create_minute_state;
+use super::*;
+
+const JOIN_DELAYED: Result<(), InvalidBlock> = Err(InvalidBlock::Transaction(Refusal::JoinDelayed));
+
+#[test]
+fn signers_survive_a_crash_of_30_percent_after_each_join_and_a_handover_ends_each_wait() {
+    for founder_count in 5..=25 {
+        let mut state = create_certified_state(founder_count);
+        for id in founder_count..2 * founder_count {
+            // No other rule delays these joins.
+            (state.threshold, state.commits.threshold) = (state.threshold.max(usize::from(id + 1) / 5), 100);
+            state.try_join(id).unwrap();
+            let survivors = create_set(3 * (id + 1) / 10..id + 1);
+            assert!(state.has_signer_quorum(&survivors), "founder_count is {founder_count}, and id is {id}");
+        }
+    }
+}
+
+#[test]
+fn newcomers_that_withhold_their_chain_keys_delay_a_join_by_at_most_three_rounds() {
+    let mut state = create_certified_state(10);
+    (10..13).for_each(|id| state.try_join(id).unwrap());
+    state.announce_chain_keys(&create_set(0..10), &ServerSet::default());
+    state.run_rounds(2, &create_set(0..13));
+    assert_eq!(state.try_immediate_join(13, "newcomer"), JOIN_DELAYED);
+    state.run_rounds(1, &create_set(0..13));
+    assert_eq!(state.try_immediate_join(13, "newcomer"), Ok(()));
+}
+
+/// The first 30% stop, with or without notices. From `delay_commits` later on, newcomers ask to join before every commit.
+#[test]
+fn growth_by_up_to_15_percent_leaves_a_ledger_quorum_for_the_next_turn_however_early_it_starts() {
+    let admissions = Vec::from_iter((0..600).map(|id| create_admission(id, &format!("operator{id}"))));
+    for server_count in (10..=70).chain([100, 250, 500]) {
+        let (mut healthy, absent_count) = (create_minute_state(server_count), 3 * server_count / 10);
+        healthy.record_commits(1, &create_set(0..server_count));
+        let max_end = server_count * if server_count < 20 { 110 } else { 115 } / 100;
+        let ends = (server_count + 1..=max_end).rev().step_by(1 + usize::from(server_count) / 50);
+        for (end, delay_commits) in ends.flat_map(|end| (0..7).map(move |count| (end, count))) {
+            let (mut state, mut next_id) = (healthy.clone(), server_count);
+            // No join waits for a handover.
+            state.chain.signer_ids = create_set(0..end);
+            if delay_commits == 0 {
+                for server in create_set(0..absent_count).iter() {
+                    state.record_departure(&Departure { server, round: state.round });
+                }
+            }
+            state.record_commits(delay_commits, &create_set(absent_count..server_count));
+            for _ in 0..14 {
+                while next_id < end && state.check_join(&admissions[usize::from(next_id)]) != Err(Refusal::JoinDelayed)
+                {
+                    state.add_member(&admissions[usize::from(next_id)]);
+                    next_id += 1;
+                }
+                state.record_commits(1, &create_set(absent_count..next_id));
+            }
+            let context = format!("server_count is {server_count}, end is {end}, and delay_commits is {delay_commits}");
+            assert_eq!(next_id, end, "{context}");
+            assert!(state.has_ledger_quorum(&create_set(0..end - 3 * end / 10)), "{context}");
+            assert!(state.has_ledger_quorum(&create_set(absent_count..server_count)), "{context}");
+        }
+    }
+}
+
+/// 16 of 54 servers sleep. The join of a 55th member raises t, which needs holders of all rows.
+#[test]
+fn new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise() {
+    let mut state = create_minute_state(54);
+    state.run_rounds(8, &create_set(16..54));
+    let sleeping = state.get_member_set().intersection(&create_set(0..16));
+    let removed = create_set(0..16).difference(&sleeping);
+    let end = (54..62).find(|&id| state.try_join(id).is_err()).expect("H231: the joins have replaced sleeping members");
+    assert_eq!(state.try_join(end), Err(Refusal::ThresholdDelayed.into()));
+    assert!(state.has_ledger_quorum(&create_set(0..end - 3 * end / 10)));
+    assert_eq!(state.clone().try_join(removed.iter().next().unwrap().0), Ok(()), "a former member cannot return");
+    state.report_rows(16..end);
+    state.epochs.earlier.clear();
+    state.run_rounds(3, &create_set(16..end));
+    state.epochs.earlier.clear();
+    assert_eq!((state.try_join(end), state.threshold), (Ok(()), 11));
+}
