@@ -103,7 +103,13 @@ impl Membership {
         let statement =
             proof.certificate.as_ref().map(|certificate| &certificate.statement).or_else(last_element_statement);
         let known_height = self.verifier.get_statement().map(|statement| statement.height);
-        if statement.is_some_and(|statement| Some(statement.height) < known_height) {
+        // A proof has no statement if its sender has had the epoch from the start, and so shows its age only by that epoch.
+        let get_order = |epoch: &Epoch| (epoch.ancestry.lineage, epoch.number);
+        let has_older_epoch = || {
+            let epoch = proof.epoch.as_ref().filter(|epoch| epoch.parameters.is_signed_by(network, &network));
+            epoch.zip(self.get_epoch()).is_some_and(|(epoch, known)| get_order(epoch) < get_order(known))
+        };
+        if statement.map_or_else(has_older_epoch, |statement| Some(statement.height) < known_height) {
             return Ok(false);
         }
         let mut bound = self.get_epoch().map(ThresholdBound::from_epoch).unwrap_or_default();

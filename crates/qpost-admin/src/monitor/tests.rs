@@ -317,6 +317,25 @@ async fn members_file_of_a_renewed_credential_updates_older_tokens_and_directori
 }
 
 #[tokio::test]
+async fn members_file_without_a_statement_is_older_than_a_later_token_or_import() {
+    let mut cluster = Cluster::create_cluster(20).await;
+    let (earlier, current) =
+        (cluster.prove_epochs(&[(3, 5..15)], 7), cluster.prove_epochs(&[(3, 5..15), (7, 10..20)], 7));
+    let (organizer, path) = (&mut cluster.organizer, tempfile::NamedTempFile::new().unwrap());
+    organizer.import_membership(earlier.into()).unwrap();
+    let monitor = Monitor::open(create_memory_environment(), organizer.authorize_monitor(LIFETIME), None).unwrap();
+    let file = monitor.build_members_file().unwrap();
+    assert!(file.proof.elements.is_empty() && file.proof.certificate.is_none());
+    std::fs::write(path.path(), encode_token(&file)).unwrap();
+
+    organizer.import_membership(current.into()).unwrap();
+    let mut credential = organizer.authorize_monitor(LIFETIME);
+    credential.load_membership(path.path()).unwrap();
+    assert_eq!(credential.membership.get_epoch().unwrap().number, 7);
+    assert!(organizer.import_membership(file).unwrap_err().to_string().contains("older"));
+}
+
+#[tokio::test]
 async fn proof_above_the_size_limit_is_imported_in_pages() {
     let mut cluster = Cluster::create_cluster(20).await;
     let current = cluster.prove_epochs(&[(1, 2..12), (2, 4..14), (3, 6..16), (4, 8..18), (7, 9..19)], 7);
