@@ -61,7 +61,7 @@ fn get_first_submission_round(epoch: &Epoch) -> Round {
 }
 
 impl OpenEpoch {
-    pub(super) fn new(epoch: Arc<Epoch>, end_round: Round) -> Self {
+    pub fn new(epoch: Arc<Epoch>, end_round: Round) -> Self {
         Self { epoch, end_round, released: ServerSet::default(), seal_count: 0 }
     }
 
