@@ -230,3 +230,46 @@ async fn measure_time_of_one_validator_per_block() {
         println!("{count} validators: {:?}", durations.min().unwrap());
     }
 }
+
+/// Returns server 0 of 9 validators, of which 6 are a quorum.
+fn create_with_reduced_quorum() -> Validator {
+    let mut validators = create_validator_set(1, 9);
+    validators.reduced_quorum = Some(6);
+    let (pool, validator) = (Pool::new(validators), Validator::new());
+    let voter = Voter::new(Arc::new(create_config(0)), &pool, VoteStatus::Recorded);
+    Validator { voter, responsive: pool.validators.ids.clone(), pool, ..validator }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reduced_quorum_ends_a_split_round_and_decides_in_the_next() {
+    let mut validator = create_with_reduced_quorum();
+    let first_id = validator.add_proposal(0, 100);
+    assert_eq!(validator.receive_votes(&[1, 2, 3], (0, Prevote, Some(first_id))), [(0, Prevote, Some(first_id))]);
+    assert_eq!(validator.receive_votes(&[4, 5], (0, Prevote, None)), []);
+    tokio::time::advance(TIMEOUTS.vote).await;
+    assert_eq!(validator.advance_voter(), [(0, Precommit, None)]);
+    validator.receive_votes(&[1, 2, 3, 4, 5], (0, Precommit, None));
+    tokio::time::advance(TIMEOUTS.vote).await;
+    validator.advance_voter();
+    let value_id = validator.add_proposal(1, 101);
+    assert_eq!(validator.receive_votes(&[1, 2, 3, 4], (1, Prevote, Some(value_id))), [(1, Prevote, Some(value_id))]);
+    assert_eq!(validator.receive_votes(&[5], (1, Prevote, Some(value_id))), [(1, Precommit, Some(value_id))]);
+    validator.receive_votes(&[1, 2, 3, 4], (1, Precommit, Some(value_id)));
+    assert_eq!(validator.pool.find_decided_value(), None);
+    validator.receive_votes(&[5], (1, Precommit, Some(value_id)));
+    assert_eq!(validator.pool.find_decided_value(), Some((1, value_id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_of_a_reduced_quorum_outlasts_a_replay_and_refuses_another_value() {
+    let mut validator = create_with_reduced_quorum();
+    let value_id = validator.add_proposal(0, 100);
+    let votes = validator.receive_votes(&[1, 2, 3, 4, 5], (0, Prevote, Some(value_id)));
+    assert_eq!(votes, [(0, Prevote, Some(value_id)), (0, Precommit, Some(value_id))]);
+    let mut restarted = create_with_reduced_quorum();
+    assert!(
+        validator.log.iter().all(|batch| restarted.voter.replay_batch(decode(batch).unwrap(), &mut restarted.pool))
+    );
+    restarted.add_proposal(1, 101);
+    assert_eq!(restarted.receive_votes(&[1, 2, 3, 4], (1, Precommit, None)), [(1, Prevote, None)]);
+}

@@ -32,6 +32,7 @@ mod state;
 pub mod tests;
 mod transactions;
 mod transition;
+mod upgrade_quorum;
 mod view;
 
 use std::sync::Arc;

@@ -411,3 +411,17 @@ fn signers_survive_a_crash_of_30_percent_directly_after_four_joins() {
     let survivors = create_set(3 * member_count / 10..member_count);
     assert!(state.has_signer_quorum(&survivors), "H687: {} of {member_count} members certify nothing", survivors.len());
 }
+
+/// 67 of 100 servers upgrade. The 33 others and 20 Byzantine ones can sign a handover, after which the 67 keep or know their keys.
+#[test]
+fn late_and_byzantine_signers_are_a_quorum_if_a_fifth_stops_rounds_before_an_upgrade_from_0_4_0() {
+    let state = stop_for_upgrade(100, 20, 9);
+    assert!(state.threshold == 20 && state.has_signer_quorum(&create_set(47..100)));
+}
+
+#[test]
+#[should_panic(expected = "H481")]
+fn two_thirds_that_upgrade_from_0_4_0_over_several_rounds_certify_an_epoch() {
+    let state = stop_for_upgrade(100, 20, 9);
+    assert!(state.has_signer_quorum(&create_set(0..67)), "H481: the upgraded servers are no quorum of the signers");
+}
