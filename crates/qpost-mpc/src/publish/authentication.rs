@@ -69,10 +69,14 @@ fn request_unchecked(source: Shared) -> Request {
 }
 
 /// Returns whether sharings of `degree` can lose their dealer quorum if 30% of the largest network with `threshold` fail,
-/// and 5% of `participant_count` servers, rounded to the nearest, were late.
+/// and 5% of `participant_count` servers, rounded to the nearest, were late. With threshold 1, the joint join of a second
+/// server of each operator can double the network and the threshold before the next commit.
 pub fn are_tags_needed(participant_count: usize, threshold: usize, degree: usize) -> bool {
-    participant_count - (participant_count + 9) / 20
-        < get_dealer_quorum(threshold, degree) + get_crash_tolerance(5 * threshold + 4)
+    let loses_quorum = |threshold, server_count| {
+        participant_count - (participant_count + 9) / 20
+            < get_dealer_quorum(threshold, degree) + get_crash_tolerance(server_count)
+    };
+    loses_quorum(threshold, 5 * threshold + 4) || (threshold == 1 && loses_quorum(2, (2 * participant_count).min(14)))
 }
 
 /// Requests the keys of up to `sharing_count` sharings with `lanes`.
