@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::Round;
 use qpost_protocol::query::{AdmissionList, CommitRecord, HISTORY_ROUNDS, HealthReport};
+use qpost_protocol::{Round, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::alerts::{Alert, find_client_outage, is_stalled, list_alerts};
@@ -253,13 +253,29 @@ impl NetworkHealth {
             let signer_spare_count = find_median(reports.iter().map(|report| report.spare_signer_count)).flatten();
             let disk_spare_count = log_spare_count.min(signer_spare_count);
             health.spare_count = available_count.checked_sub(totals.quorum).min(disk_spare_count);
+            // A member without a key answers no poll, and its rows are unknown.
+            let keyless_count =
+                health.count_servers(|state| *state == ServerState::Inactive) - health.count_absent_members(totals);
             health.reading_spare_count =
-                available_count.saturating_sub(repairing_count).checked_sub(totals.reply_quorum);
+                available_count.saturating_sub(repairing_count + keyless_count).checked_sub(totals.reply_quorum);
             health.ledger_spare_count = available_count.checked_sub(totals.ledger_quorum).min(disk_spare_count);
         }
         history.merge_health(&mut health);
         health.alerts = list_alerts(&health, expiry_unix_millis);
         health
+    }
+
+    /// Records the protocol `versions` of members without a key, which then count as unavailable instead of absent.
+    pub(super) fn record_other_versions(&mut self, versions: &BTreeMap<ServerId, u16>, expiry_unix_millis: u64) {
+        for server in &mut self.servers {
+            if let Some(&version) = versions.get(&server.id) {
+                server.state = ServerState::OtherVersion(version);
+            }
+        }
+        if let Some(totals) = &mut self.totals {
+            totals.absent_count = totals.absent_count.saturating_sub(versions.len());
+        }
+        self.alerts = list_alerts(self, expiry_unix_millis);
     }
 
     /// Returns the time from deadline to commit of each committed round, in ascending order of time.

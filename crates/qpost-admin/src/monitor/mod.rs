@@ -75,6 +75,8 @@ impl Monitor {
         let expiry_unix_millis = self.credential.permit.value.expiry_unix_millis;
         let mut health =
             NetworkHealth::from_query(&query, &self.admissions, &mut self.history, unix_millis, expiry_unix_millis);
+        let versions = query::query_other_versions(&self.environment, &self.credential, &self.admissions, &query.epoch);
+        health.record_other_versions(&versions.await, expiry_unix_millis);
         health.alerts.extend(alerts::find_suspension_alert(&self.admissions));
         health.alerts.extend(self.credential.membership.get_epoch().and_then(alerts::find_rendezvous_alert));
         // A full disk on this machine must not hide the network's state.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qpost_net::{Credentials, NetError, Traffic, connect, discover_endpoint};
+use qpost_protocol::ServerId;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::chain::EpochProof;
 use qpost_protocol::codec::{decode, encode};
@@ -20,6 +21,8 @@ use super::credential::MonitorCredential;
 use crate::error::AdminError;
 
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Most members without a key have stopped, and the handshake alone shows a version.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_SERVERS: usize = 128;
 /// Bounds a query, whatever memberships the servers return.
@@ -227,6 +230,27 @@ pub(super) async fn query_moved_servers(
     while let Some((index, endpoint, (answer, _))) = queries.next().await {
         (query.epoch.holders[index].endpoint, query.answers[index]) = (endpoint.clone(), answer);
     }
+}
+
+/// Returns the protocol version of each member that has another one, and so has no key in `epoch`.
+pub(super) async fn query_other_versions(
+    environment: &Environment,
+    credential: &MonitorCredential,
+    admissions: &AdmissionList,
+    epoch: &Epoch,
+) -> BTreeMap<ServerId, u16> {
+    let credentials = &Credentials { network: credential.network, secret: credential.secret.clone() };
+    let members = admissions.servers.iter().filter(|server| server.is_member);
+    let members = members.filter_map(|server| Some((server.grant.value.id, server.endpoint.clone()?)));
+    let queries = members.filter(|&(id, _)| epoch.find_holder_index(id).is_none()).map(|(id, endpoint)| async move {
+        let query = query_server(environment, credentials, &endpoint, build_monitor_query(credential));
+        match tokio::time::timeout(VERSION_TIMEOUT, query).await {
+            Ok((Answer::OtherVersion(version), _)) => Some((id, version)),
+            _ => None,
+        }
+    });
+    let answers = futures::stream::iter(Vec::from_iter(queries)).buffer_unordered(CONCURRENT_SERVERS);
+    answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
 }
 
 /// Asks the servers for their reports, and advances `credential` to the latest membership that one proves.

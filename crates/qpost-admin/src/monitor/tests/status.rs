@@ -215,3 +215,35 @@ async fn live_member_without_a_key_is_not_counted_as_absent_when_another_fails()
     let health = NetworkHealth::from_query(&query, &admissions, &mut History::default(), unix_millis, u64::MAX);
     assert_eq!(health.spare_count, Some(2));
 }
+
+/// Returns the health of 13 members, of which `absent_count` of the three without a key are not connected.
+async fn summarize_three_members_without_a_key(absent_count: usize) -> NetworkHealth {
+    let cluster = Cluster::create_cluster(13).await;
+    let report = HealthReport {
+        member_count: 13,
+        connected_count: 13 - absent_count,
+        absent_count,
+        quorum: 9,
+        reply_quorum: 8,
+        ..create_report()
+    };
+    let answers = vec![Answer::Report { report, clock_offset_millis: 0 }; 10];
+    let query = HealthQuery { epoch: cluster.create_epoch(0, 0..10), is_certificate_expired: false, answers };
+    let (admissions, unix_millis) = (list_admissions(&cluster, 13, CURRENT_ROUND), CURRENT_ROUND * ROUND_MILLIS);
+    NetworkHealth::from_query(&query, &admissions, &mut History::default(), unix_millis, u64::MAX)
+}
+
+#[tokio::test]
+async fn margin_for_reading_counts_no_newcomer_whose_rows_are_unknown() {
+    let health = summarize_three_members_without_a_key(0).await;
+    assert_eq!((health.spare_count, health.reading_spare_count), (Some(4), Some(2)));
+}
+
+#[tokio::test]
+async fn members_without_a_key_that_have_another_version_raise_its_alert_and_count_once() {
+    let mut health = summarize_three_members_without_a_key(2).await;
+    health.record_other_versions(&[(ServerId(10), 4), (ServerId(11), 4)].into(), u64::MAX);
+    let conditions = Vec::from_iter(health.alerts.iter().map(|alert| alert.condition.as_str()));
+    assert!(conditions.iter().any(|condition| condition.starts_with("2 of 13 servers use another")), "{conditions:?}");
+    assert_eq!(health.count_available_servers(health.totals.as_ref().unwrap()), 11);
+}
