@@ -13,8 +13,25 @@ fail under the rules of 0.4.0. Both test the ledger alone.
 
 **Cost.** Replacing a lost 30% can raise t by up to 5% until an order lowers it. By calculation, a round of 500 servers then needs 347 instead of 334.
 
-**What remains.** A model then stalled 16 servers on processes with one join, two rounds after 4 had stopped. That join replaced a member that was not silent yet, and the floor then removed
-another. `any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn` is expected to fail. A floor that counts recently removed servers passed it, but failed two other tests of the floor.
+## Early joins, and a threshold that cannot rise
 
-If the stored mail does not allow a higher t, the join replaces a sleeping member as before. Refusing it would keep a network from replacing lost servers.
-A join could also state whether it is a replacement, which would cover any growth. That needs a new grant, and was not built.
+**How it showed.** A model stalled 16 servers on processes with one join, two rounds after 4 had stopped.
+
+**Cause.** The result depended on the order of the join and the fifth commit. An early join replaced a member that was not silent yet, and the floor then removed as many as without it.
+A later join also replaced a needed member if the stored mail allowed no higher t.
+
+**Fix.**
+
+- The floor counts the members that new servers have replaced within 5 commits. They do not raise the peak, which had failed an earlier attempt.
+- Below the peak, a new server replaces a recent member only within that floor, unless a whole group is already silent.
+- At the peak, it waits until the inactive members are silent if it would then keep them.
+- It also waits until t may rise. A former member still replaces one instead, because the repair may need it, and it adds no server.
+
+A first version made every replacement beyond the floor wait, which failed the tests of steady churn.
+
+**Tests.** `any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn` failed before. `growth_by_up_to_15_percent_leaves_a_ledger_quorum_for_the_next_turn_however_early_it_starts`
+covers 10 to 500 servers, with and without notices, and `new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise` the last rule.
+`departed_key_holder_returns_although_its_open_epoch_limits_the_threshold` relied on the former replacement for its set-up, and now removes the two absent members directly.
+
+**Cost.** After a loss of about 30%, the replacements beyond a tenth wait up to 4 commits. If they need a higher t that the stored mail does not allow, they wait for that, for the end
+of the day's peak, or for an order with `--min-threshold`.

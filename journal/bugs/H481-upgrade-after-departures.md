@@ -1,38 +1,49 @@
 # H481: the documented upgrade stalled
 
-**Found by** two models that upgraded networks of 0.2.0 and 0.3.0 on processes.
+**Found by** two models that upgraded networks of 0.2.0 and 0.3.0 on processes. It is fixed for the ledger, and open for the signers.
 
 **How it showed.** 14 of 20 servers got SIGTERM and upgraded, and the checkpoint had no quorum. With 15 of 20, it had one, but no epoch was certified.
 
 **Cause.** The old release goes on while over two thirds run. It removes the servers that stop first, and hands the chain over to the others, who include all late ones. The
 servers that upgrade are thus a smaller part of the members and signers than of the servers.
 
-**No later release can recover in general.** Take 20 servers with t = 4, of which 6 stop first and upgrade, and 8 others follow.
+## The ledger
 
-- 0.3.0 removes the 6 after five commits. Its 14 members decide with 10 votes. Suppose that a new release lets the 8 members and the 6 former ones decide a block. If 4 of the 8
-  are Byzantine and the 6 late servers are only cut off, those 10 decide another block of that height. The honest upgraded servers see the same in both cases, so the rule would fork
-  the ledger within the tolerance.
-- 0.2.0 hands over to 14 signers, of which 10 certify. Clients have accepted that set, and the former servers have no key of it. With 9 upgraded signers, a client would have to accept 9
-  signatures. The 5 late signers have not erased their keys, so they and 4 Byzantine ones could later sign another successor, which the chain exists to prevent.
+**Fix.** Until the rules of version 5 are active, a quorum is all members but just under a third of the servers, former members included. It is never below (n + t) / 2 + 1 of the n members, so
+it shares over t with every other quorum, of either release. Without former members it stays two thirds. A proposer activates the rules once the removed servers have returned, or with a commit.
 
-The first run's own state, with 17 members, could be recovered: 14 of the 20 and 12 of the 17 share over t servers. That needs a second kind of quorum in consensus and would not cover the
-states above, so it was not built.
+Malachite keeps its threshold of two thirds, because a log of the old release must replay to the same votes. It gets the smaller polka as an input, and the voter starts the timeouts.
 
-A second model checked both arguments.
+**Tests.** `two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_departure` failed before, and now compares with the ledger's own quorum and goes on to the activation.
+`reduced_quorums_share_an_honest_member_…` covers 5 to 1,000 servers, and two tests of the voter a split round and a replayed lock.
 
-**What changed.** Only the steps, so the bug stays open for servers that stop otherwise. Nobody stops early, and volunteers end their servers with SIGKILL in the announced minute. Once over a third have, the old ledger decides nothing more,
-and the others can follow at any time. The loss of all processes loses no mail.
+On processes, with the first script altered to other sizes and to 0.4.0, and one run each:
 
-**The upgrade from 0.4.0.** Its floor keeps over 90% of the members, so any 70% suffice however they stop
-(`any_70_percent_that_upgrade_from_0_4_0_decide_and_certify_however_early_they_stop`). On processes, 14 of 20 servers resumed with their mail after SIGTERM within 2 rounds, and
-within 22 (one run each). Between two thirds and 70%, two cases remain. Take 34 of 50 servers, with t = 10:
+| servers that get SIGTERM within two rounds, and upgrade | before | after |
+|---|---|---|
+| 11 of 16, from 0.4.0 | No block | All mail is read |
+| 13 of 19, from 0.4.0 | No block | All mail is read |
+| 14 of 20, from 0.3.0 (the unaltered script) | No block | Blocks, but no certificate: the old release had handed over to 14 signers |
 
-- If 12 stop some rounds before the others, 0.4.0 hands over to a set in which the 34 have weight 52 of the required 53. So have the 16 late servers with 10 Byzantine ones, and no
-  release can accept the one without the other (`no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds`).
-- If they stop together, 0.4.0 removes 4, and 30 of 46 members lack one vote. A quorum of (n + t) / 2 + 1 until the first commit would be safe against t servers. It would let
-  fewer lost disks and Byzantine votes fork the ledger than are tolerated now, and was not built. The test below shows this case.
+**Cost.** In those few blocks, a fork takes t + 1 members that are Byzantine or forget a vote, instead of a third. Lost disks alone still cause none.
 
-**Tests.** `two_thirds_of_the_servers_can_activate_the_rules_after_their_notices_of_departure` is expected to fail. The two scripts that showed the bug still do. Their successors
-send SIGKILL as the changelog says, and pass. That makes the second one equal to its own control.
+## The signers
 
-**Cost.** Volunteers must act in the same minute.
+Let L servers be late, and let the old release have handed over to a set in which the others are no quorum. The late ones and t others then have at least the weight of the upgraded ones.
+
+If they have a quorum, no release can let clients accept the upgraded servers without the organizer:
+
+1. In one run, the upgraded servers certify a successor, with their keys of that set and any long-term keys.
+2. In another, the late ones and t Byzantine servers have signed an ordinary handover, and the upgraded ones have missed it, so they erase nothing.
+3. Whoever later has the disks of those, and of the Byzantine ones, can build the certificate of the first run. A client cannot tell the runs apart, and the chain exists to prevent that forgery.
+
+That holds for 14 of 20 from 0.3.0, and for 67 of 100 from 0.4.0 if 20 stop some rounds earlier (`late_and_byzantine_signers_are_a_quorum_…`). From 0.4.0, any 70% suffice however they stop
+(`any_70_percent_that_upgrade_from_0_4_0_decide_and_certify_however_early_they_stop`).
+
+Otherwise both lack exactly one vote. With equal weights, as for 15 of 20 from 0.2.0, a client that accepted the upgraded servers would accept any as many, and two such sets can share only t.
+With half weights, as for 34 of 50 from 0.4.0 (`no_signer_quorum_suits_…`), that holds only for a rule of weights. One that also required every signer of half weight would be safe. It would add a second
+kind of certificate for that one tie, and was not built.
+
+A second model checked the argument for equal weights. `two_thirds_that_upgrade_from_0_4_0_over_several_rounds_certify_an_epoch` is expected to fail, and both original scripts still do.
+
+**The steps** therefore stay: nobody stops early, and volunteers end their servers with SIGKILL in the announced minute. Once over a third have, the old ledger decides nothing more.

@@ -1,14 +1,24 @@
-# H687: a crash of 30% in the round after several joins ends the certificates
+# H687: a crash of 30% in the round after several joins ended the certificates
 
-**Found by** a model that tested growth on processes. Release 0.4.0 has it too. It is not fixed.
+**Found by** a model that tested growth on processes. Release 0.4.0 has it too.
 
 **How it showed.** 4 servers joined 10, and 4 founders crashed before the next handover. Rounds committed, but no epoch was certified, so servers refused every client until a founder
 returned. The monitor reported the outage, but counted 7 live servers instead of 10.
 
-**Cause.** The signers were still the 10 founders, which tolerate 3 crashes. The wait of [H682](H682-crash-after-joins.md) counts only the holders of the mailboxes. The monitor probably
-subtracts the crashed servers twice, as absent members and as unreachable key holders of the last certified epoch.
+**Cause.** The signers were still the 10 founders, which tolerate 3 crashes. The wait of [H682](H682-crash-after-joins.md) counts only the holders of the mailboxes, and the newcomers' chain keys
+waited for the next commit. The monitor subtracted the crashed servers twice: as absent from the current epoch, and as unreachable in the last certified one.
 
-**Tried, not kept.** A rule that delays a join while `count_spare_signers` is below 30% of the new size passed the test below. Three other tests of the ledger then failed, whose servers
-join without a handover.
+**Fix.**
 
-**Test.** `signers_survive_a_crash_of_30_percent_directly_after_four_joins` is expected to fail. The monitor's count has no test.
+- A join that adds a member waits for the handover if the signers would not survive a crash of 30% of the new size. A newcomer that has been in a commit and announces no key ends that
+  wait 3 rounds after the latest handover, so Byzantine servers cannot stop growth.
+- While the signer set is fragile and a member has no key of it, the announcements get a block at once.
+- A server reports as absent only the members outside the certified epoch.
+
+No rule lets the 10 signers survive 4 crashes. The wait keeps a fourteenth member from raising the promised tolerance, and the early block shortens the time in which those crashes matter.
+
+**Tests.** `signers_survive_a_crash_of_30_percent_directly_after_four_joins` failed before. New are `signers_survive_a_crash_of_30_percent_after_each_join_…`, for 5 to 25 founders,
+`newcomers_that_withhold_their_chain_keys_…`, `mail_is_read_after_a_crash_of_30_percent_directly_after_the_fourth_of_four_joins` and `monitor_counts_each_crashed_server_once_…`.
+The ledger tests' `try_join` now runs the handover for which a join waits, as members do. Its absence had failed an earlier attempt.
+
+**Cost.** Such a join takes two or three further blocks.

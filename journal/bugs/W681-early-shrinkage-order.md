@@ -6,12 +6,11 @@
 
 **Cause.** The order removed only members that had missed 5 commits, whereas the monitor counted all that had missed one.
 
-**Fix.** While rounds run, it removes those that have missed the latest commit, and have signed nothing since. During a stall it still removes only the silent ones, and those that
-keep the stall from ending, since the others may hold the mailboxes. A further order then removes the rest.
+**Fix.** While rounds run, it removes those that have missed the latest commit, and have signed nothing since. During a stall it removes the silent ones, and all that have not
+answered the probe, if the others can run rounds and reshare the mailboxes.
 
-**Test.** `order_for_the_threshold_removes_the_members_that_have_missed_one_commit` shows both rules.
+The first fix removed the unresponsive members only if the stall did not end otherwise. A model showed on processes that two further losses then needed a restart.
 
-**Cost.** A server that was only late for that commit must join again, which it does by itself.
+**Tests.** `order_for_the_threshold_removes_the_members_that_have_missed_one_commit`, and `order_that_ends_a_stall_removes_all_absent_members`, which failed with the first fix.
 
-**What remains.** A model showed on processes that an order which ends a stall keeps the members that have missed fewer than 5 commits, so two further losses needed a restart.
-`order_that_ends_a_stall_removes_all_absent_members` is expected to fail. Removing them during a stall too passed that script, but failed an existing test that expects them to stay.
+**Cost.** A server that was only late for that commit or probe must join again, which it does by itself.

@@ -275,7 +275,8 @@ fn monitor_counts_each_crashed_server_once_while_no_epoch_is_certified() {
     cluster.run_rounds(8);
     let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
     let health = query_health(&mut cluster, credential, None).unwrap();
-    assert_eq!((health.is_delivering, health.reading_spare_count), (Some(false), Some(4)), "{health:#?}");
+    let has_count = health.alerts.iter().any(|alert| alert.condition.starts_with("9 servers are live"));
+    assert!(has_count && health.reading_spare_count == Some(1), "health is {health:#?}");
 }
 
 /// Servers 10 to 14 have the operators of servers 0 to 4, which the restart keeps.
@@ -310,8 +311,12 @@ fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
 
 /// The organizer restarts servers 0 to 4, and then reaches only the others, which still run.
 fn split_network(seed: u64) -> Cluster {
+    split_servers(seed, 16)
+}
+
+fn split_servers(seed: u64, server_count: usize) -> Cluster {
     let mut cluster =
-        Cluster::start_network(seed, 16, ParameterChanges { client_capacity: Some(8), ..Default::default() });
+        Cluster::start_network(seed, server_count, ParameterChanges { client_capacity: Some(8), ..Default::default() });
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     (0..2).for_each(|client| cluster.stop_client(client));
     cluster.simulation.partition_hosts(&[&hosts[..5], &[cluster.organizer_host]].concat(), &hosts[5..]);
@@ -370,12 +375,52 @@ fn restart_of_a_selected_minority_keeps_the_rows_from_before_the_split() {
     (0..5).for_each(|server| cluster.restart_server(server));
     cluster.wait_until_serving(0, 10);
     cluster.run_rounds(10);
+    let survey = survey_restarted_part(&mut cluster);
+    let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
+    assert_eq!((plan.survivors.len(), plan.count_lost_rows(&survey.ledger)), (16, 0), "plan is {plan:?}");
+}
+
+fn survey_restarted_part(cluster: &mut Cluster) -> qpost_admin::restart::Survey {
     let request = cluster.network.organizer.request_survey().unwrap();
     let lineage = cluster.network.organizer.get_registry().restart_generation;
     let run_survey = move |environment| async move { survey_lineage(&environment, &request, Some(lineage)).await };
-    let survey = cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap();
+    cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap()
+}
+
+/// The minority has re-encoded its rows. The 25 founders keep t = 5, under which its five holders are too few.
+#[test]
+fn restart_of_a_selected_minority_reports_the_rows_that_its_holders_are_too_few_for() {
+    let mut cluster = split_servers(22, 25);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
+    cluster.simulation.partition_hosts(&[&hosts[..5], &clients].concat(), &hosts[5..]);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.start_client(0);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(20);
+    assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
+    cluster.stop_client(0);
+    let survey = survey_restarted_part(&mut cluster);
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
-    assert_eq!((plan.survivors.len(), plan.count_lost_rows(&survey.ledger)), (16, 0), "plan is {plan:?}");
+    assert!(plan.threshold == 5 && plan.count_lost_rows(&survey.ledger) > 0, "plan is {plan:?}");
+}
+
+#[test]
+fn mail_is_read_after_a_crash_of_30_percent_between_a_joint_join_and_its_first_commit() {
+    let mut cluster = restart_without_second_servers(ParameterChanges::default());
+    cluster.stop_client(1);
+    cluster.send_text(0, 1);
+    cluster.run_rounds(8);
+    crate::publication::withhold_steps(&cluster, 10..15, &["ready"]);
+    (10..15).for_each(|server| cluster.restart_server(server));
+    cluster.wait_for_status(4, 15, |status| status.member_count == 10);
+    cluster.run_rounds(1);
+    assert!((10..15).all(|server| cluster.get_status(server).rounds_served == 0));
+    [0..2, 10..11].into_iter().for_each(|servers| cluster.crash_servers(servers));
+    crate::publication::withhold_steps(&cluster, 10..15, &[]);
+    cluster.start_client(1);
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(12);
 }
 
 #[test]
