@@ -14,18 +14,18 @@ newest epoch now needs the confirmation too. The confirmation repeats each notic
 |---|---|
 | Replies without a tag | Any member could remove the others. |
 | Removing whoever any list lacks | The model removed members that the original had added again (seeds 1635, 60733). The owner now takes each member's latest addition, and waits for that member too. |
-| Waiting for every member without a timeout | One that has declined, or has lost its device, never replies. |
+| Continuing by itself after a timeout | It was the first fix. A removed member read the owner's texts whenever the members that knew were offline for 80 rounds. The owner now names them, and goes on waiting unless its user confirms again or removes them. |
 
-**What no fix reaches.** If no device that knows of the removal replies, the owner's inputs equal those of a group without that removal whose members are
-gone. The user's confirmation then decides, as release 0.4.0 documented. Likewise, if only the removal is reported and not a later addition, the member is removed and told.
-A list restores no change of a role. A list of release 0.4.0 has no tag. An owner that is restored from that release takes the removals of such a list on trust, so a
-deviating member can then remove others once.
+**What no fix reaches.** Take two runs with one backup. In the first, the original removes X after the backup, and every cell that states this expires before any honest member reads it. In the second, it sends
+only cells of the same number and times, which expire unread too. The backup, the servers' state and each honest member's state are then equal, and a deviating X can answer alike. The restored owner must thus give X the key
+in both runs or in neither, and in the second X is a member. The same holds if the user continues without the only members that have read the removal. Likewise, if only the removal is reported and not a later addition, the member is removed and told.
+A list restores no change of a role. [S608](S608-untagged-lists.md) has the lists of release 0.4.0.
 
 **Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,
 which no earlier list could end. It now dates from the backup. The same model found that writers waited for good on lists without a tag.
 
-**Tests.** `confirmation_of_a_restored_owner_lets_no_removed_member_read` runs whole clients. `directed_tests_fail_without_their_rules` removes
+**Tests.** `confirmation_of_a_restored_owner_lets_no_removed_member_read` runs whole clients. `restored_owner_uses_no_key_until_each_member_has_replied_or_its_user_has_decided` covers the timeout. `directed_tests_fail_without_their_rules` removes
 `CollectMemberLists` and `RefuseRemovedMember`. The model forbids each removal that a writer has read to be undone for its texts.
 
-**Cost.** After a confirmation, texts wait for the replies: about 40 rounds, and at most 80 and 2 per member while the owner is online. Each member gets a second snapshot.
+**Cost.** After a confirmation, texts wait for the replies: about 40 rounds if all members are online. One that has declined or is away stops the group until the user confirms again. Each member gets a second snapshot.
 A snapshot has 16 further bytes, and a member stores its list twice.

@@ -11,6 +11,4 @@ Its timer erased the only copy, also after its release.
 
 **Cost.** None.
 
-**Open (L607).** A lifetime that ends before the writer has read its exclusion still erases the rejected text, and nobody is told. Timers start at the delivery and run
-while a client is stopped, so keeping the text would keep every delivered one of an absent writer too. Not tried: the writer still knows the erased text's row, and could
-give the notice of loss. `rejected_text_is_held_although_its_lifetime_ends_before_its_writer_reads_its_removal` is expected to fail.
+[L607](L607-rejected-text-disappears.md) has the case in which the lifetime ends first.

@@ -1,10 +1,14 @@
-# S608, S609: what the fixes of L531 and W305 disclose or allow
+# S608, W702: a member's untagged list removed others
 
-**Open. Found** by models that reviewed those fixes.
+**Found** by models that reviewed the fix of [L531](L531-restored-owner-undoes-a-removal.md). After an owner's restore from a backup of release 0.4.0 and its confirmation, a member with a changed client could
+make it remove the others (S608). That owner told no member that its original had added of its removal (W702).
 
-| id | symptom | cause | attempts |
-|---|---|---|---|
-| S608 | After an owner's restore from a backup of release 0.4.0 and its confirmation, a member with a changed client can make it remove the others, each once. | The lists of that release have no tag. | Ignoring them let a removed member read the owner's texts, and stopped the writers for good. Not tried: asking the user about each reported removal. |
-| S609 | A newcomer learns the time of a writer's last text under the old key, also if that preceded its addition. | Only the owner and the newcomer know the time of the addition, so the newcomer compares them. | Not tried: a snapshot could state each recent addition's time to the writers. The owner's report alone misses the texts that it never reads. |
+**Cause.** The lists of that release have no tag. The owner took their removals on trust, because ignoring them let a removed member read. It ignored their additions, so that no member could make it write to a stranger.
 
-**Tests.** `member_cannot_remove_another_after_a_restore_from_release_0_4_0` and `newcomer_learns_no_time_of_a_text_from_before_its_addition` are expected to fail.
+**Fix.** The owner cannot tell a forged list from a true one whose removed member has had no notice. It now applies neither by itself. It stops all writers, and shows its user who reports what. A second `group confirm` applies
+the reports, so a user who confirms blindly keeps no removed member. Adding that member again first keeps it. A member's report of its own removal needs no confirmation.
+
+**Tests.** `member_cannot_remove_another_after_a_restore_from_release_0_4_0` failed before. `owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag_once_its_user_has_confirmed_that`
+replaces the test of the automatic removal. `late_list_without_a_tag_stops_all_writers_until_the_user_has_added_its_removed_member_again`.
+
+**Cost.** After such a restore, a deviating member can stop the group until the user decides or removes it. A late report gives each member the notice of loss.

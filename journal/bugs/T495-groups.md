@@ -36,7 +36,20 @@ New seeds also showed errors of the model's expectations. Each correction accept
 
 Of the seeds 200000 to 210099, which had not run before those corrections, five fail, and two send no text. Seed 203743 shows [W606](W606-restored-writer-lacks-an-exclusion.md). The
 other four were further errors of the expectations, which now accept them: a backup's unsent text is held (200059, 205332), a twice restored owner reports a text that it
-has rejected (206726), and a member that is restored from before its return leaves again (207317). No range of 10,000 new seeds has passed at its first run.
+has rejected (206726), and a member that is restored from before its return leaves again (207317).
+
+The last two corrections were wider than their reasons, and have since changed with these:
+
+| change | reason |
+|---|---|
+| The exemption for a restored owner's rejected texts is gone. | It hid [W700](W700-refused-key-hides-an-exclusion.md). |
+| A backup that has left is a cause for a removal only if a restored owner lists that very membership. | An unrestored owner must keep a member that it has added again. |
+| The modelled client applies a reinstatement to its first snapshot. | The store does that too (seed 302183). |
+| The user confirms again when the owner asks, and a closing holds the owner's texts once the replies have timed out. | The owner no longer [continues by itself](L531-restored-owner-undoes-a-removal.md) (seed 307031). |
+| Once a writer's line or cell has expired unread, the modelled reader has the real timeout for a predecessor. | It had none, and so withheld a text for good (seed 316375). |
+| A seed that sends no text is still checked, and a second seed must then send one. | In seed 312621, the owner is absent or restored throughout. |
+
+New seeds then showed [S701](S701-invitation-of-a-backup.md), [S703](S703-snapshot-of-a-backup.md), [L704](L704-closing-hides-the-writers.md) and [L711](L711-masked-confirmation.md).
 
 The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.
 

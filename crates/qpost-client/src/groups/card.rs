@@ -1,6 +1,8 @@
 //! What the user sees of a group.
 
-use qpost_messaging::groups::{Group, Membership, Obstacle};
+use std::collections::BTreeSet;
+
+use qpost_messaging::groups::{ConfirmationCause, Group, Membership, Obstacle};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::get_ledger_id;
 use qpost_rounds::Directory;
@@ -8,6 +10,7 @@ use qpost_store::Readable;
 use serde::{Deserialize, Serialize};
 
 use super::error::describe_obstacle;
+use crate::erasure::describe_seconds;
 use crate::error::Result;
 use crate::store::Records;
 
@@ -37,6 +40,9 @@ pub struct GroupSummary {
     pub obstacle: Option<Obstacle>,
     /// The same as a sentence.
     pub obstacle_description: Option<String>,
+    /// For a restored owner that has confirmed the members: a sentence for each matter that a further confirmation decides.
+    #[serde(default)]
+    pub confirmation_causes: Vec<String>,
     /// Whether the owner is revoked, replaced or blocked, which stops the group.
     pub is_owner_unreachable: bool,
     /// This client's texts that wait for their release, because the members have changed or may have rejected them.
@@ -92,6 +98,60 @@ fn find_name(records: &Records<impl Readable>, directory: &Directory, id: Client
     Ok(contact.map(|contact| contact.name).unwrap_or_default())
 }
 
+/// Returns the [`GroupSummary::confirmation_causes`] of `group`.
+fn describe_confirmation_causes(
+    records: &Records<impl Readable>,
+    directory: &Directory,
+    group: &Group,
+) -> Result<Vec<String>> {
+    let quote_name = |id| find_name(records, directory, id).map(|name| format!("{name:?}"));
+    let (mut sentences, mut missing_names) = (Vec::new(), Vec::new());
+    let mut causes = group.list_confirmation_causes();
+    // Several members can report one change.
+    let mut reported_ids = BTreeSet::new();
+    causes.retain(|cause| match *cause {
+        ConfirmationCause::ReportedRemoval { id, .. } | ConfirmationCause::ReportedAddition { id, .. } => {
+            reported_ids.insert(id)
+        }
+        _ => true,
+    });
+    for cause in causes {
+        let (sender, report) = match cause {
+            ConfirmationCause::MissingReply(id) => {
+                missing_names.push(quote_name(id)?);
+                continue;
+            }
+            ConfirmationCause::ReportedRemoval { sender, id } => (
+                sender,
+                format!(
+                    "that you had removed {}. Confirming removes that member, unless you first add it again",
+                    quote_name(id)?
+                ),
+            ),
+            ConfirmationCause::ReportedAddition { sender, id } => (
+                sender,
+                format!(
+                    "that you had added {}. Confirming tells that client of its removal, unless you first add it again",
+                    quote_name(id)?
+                ),
+            ),
+            ConfirmationCause::ReportedLifetime { sender, lifetime_seconds } => (
+                sender,
+                format!(
+                    "that you had set messages to {}. Confirming sets that, unless you first set a time",
+                    lifetime_seconds
+                        .map_or("stay".into(), |seconds| format!("disappear after {}", describe_seconds(seconds)))
+                ),
+            ),
+        };
+        sentences.push(format!("{} reports without proof {report}.", quote_name(sender)?));
+    }
+    sentences.extend((!missing_names.is_empty()).then(|| format!(
+        "No reply has come from {}, who may know of a removal that this client lacks. The group continues once they have replied or are removed. Confirm it earlier only if you are sure of every member.",
+        missing_names.join(", "))));
+    Ok(sentences)
+}
+
 impl GroupSummary {
     pub(crate) fn load(
         records: &Records<impl Readable>,
@@ -111,6 +171,7 @@ impl GroupSummary {
             can_write: obstacle.is_none_or(Obstacle::is_transient),
             obstacle,
             obstacle_description: obstacle.map(|obstacle| describe_obstacle(obstacle).to_owned()),
+            confirmation_causes: describe_confirmation_causes(records, directory, group)?,
             is_owner_unreachable: group.is_owner_unreachable(),
             held_message_count: records.count_held_messages(id)?,
             pending_client_count: group.count_pending_notices()[1],

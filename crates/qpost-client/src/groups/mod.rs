@@ -223,12 +223,12 @@ impl Client {
         .await
     }
 
-    /// Lets a restored owner continue group `id` with the members that it knows, under a new key.
+    /// Lets a restored owner continue group `id` with the members that it knows, under a new key. A further call decides
+    /// [`GroupSummary::confirmation_causes`].
     pub async fn confirm_members(&self, id: ClientId) -> Result<GroupCard> {
         self.change_group(id, move |records, _| {
-            records.update_group(id, |_, group| {
-                Ok(group.confirm_members().map_err(|error| convert_error(error, &group.name))?)
-            })
+            let name = records.get_group(id)?.name;
+            Ok(records.confirm_group_members(id)?.map_err(|error| convert_error(error, &name))?)
         })
         .await
     }

@@ -71,6 +71,11 @@ impl Backlog {
         self.snapshots.entry(mailbox).or_default();
     }
 
+    /// Returns whether [`Self::add_mailbox`] has added `mailbox`.
+    pub fn has_mailbox(&self, mailbox: ClientId) -> bool {
+        self.snapshots.contains_key(&mailbox)
+    }
+
     /// Iterates over the sums of each mailbox but the first, which are stored separately.
     pub fn iter_sums_mut(&mut self) -> impl Iterator<Item = (ClientId, &mut qpost_field::Elements)> {
         self.snapshots.iter_mut().skip(1).map(|(&mailbox, snapshot)| (mailbox, &mut snapshot.sums))

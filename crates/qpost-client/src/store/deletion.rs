@@ -25,6 +25,9 @@ impl Transaction<'_> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.erase_draft_text(peer)?;
+        if crate::is_group_id(peer) {
+            self.remove_escrowed_texts(peer)?;
+        }
         self.delete_entries(peer, &entries, true)?;
         if self.has_exposed_entry(peer, &entries)?.unwrap_or(true) && is_rule_enabled!(EraseSecretAtDeletion) {
             self.schedule_secret_erasure()?;

@@ -53,6 +53,8 @@ impl Transaction<'_> {
             // This is the outcome unless the client still sends the message.
             let outcome = match state {
                 MessageState::Expired => DeletionOutcome::FileStopped,
+                // If its cell fails or is stranded, only a floor cell follows.
+                MessageState::Saved if crate::is_group_id(to_id) => DeletionOutcome::MayArrive,
                 _ if !state.is_unsent() => DeletionOutcome::Sent,
                 _ if is_file_held => DeletionOutcome::MayArrive,
                 _ if is_caption_saved => file_outcome,

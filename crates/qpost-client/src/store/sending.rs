@@ -3,7 +3,9 @@
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::files::EncryptedFile;
-use qpost_messaging::messages::{CompressedContent, IdleScope, MessageId, Transition, TransitionKind};
+use qpost_messaging::messages::{
+    CompressedContent, IdleScope, MessageId, Outgoing, TimerSetting, Transition, TransitionKind,
+};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -76,13 +78,7 @@ impl Transaction<'_> {
             peer.conversation.outgoing.handle_new_message(message_id, id, unix_millis, &sealed);
             file.map_or(Ok(()), |file| records.queue_file(peer, message_id, id, file))
         })?;
-        let position = self.append_to_timeline(&to, MessageReference::Outbox(id))?;
-        self.record_timer((to.id, self.mailbox_ids[0]), position, MessageReference::Outbox(id), timer, None)?;
-        let (state, byte_count) = (MessageState::Queued, text.len());
-        let message =
-            OutboxRecord { id, to: to.name, to_id: to.id, state, byte_count, queued_unix_millis: unix_millis };
-        self.insert(OUTBOX, (id, 0, 0), &message)?;
-        self.insert_text(OUTBOX_TEXTS, (id, 0, 0), to.id, &text)?;
+        self.insert_outbox_message(&to, (id, MessageState::Queued), &text, timer)?;
         if self.get_draft(to.id)? == text {
             self.erase_draft_text(to.id)?;
         }
@@ -90,9 +86,27 @@ impl Transaction<'_> {
         Ok(id)
     }
 
+    /// Appends `text` to the conversation with `to`, as sent message `id` in `state`. The caller counts it.
+    pub(super) fn insert_outbox_message(
+        &mut self,
+        to: &Contact,
+        (id, state): (u64, MessageState),
+        text: &String,
+        timer: TimerSetting,
+    ) -> Result<()> {
+        let position = self.append_to_timeline(to, MessageReference::Outbox(id))?;
+        self.record_timer((to.id, self.mailbox_ids[0]), position, MessageReference::Outbox(id), timer, None)?;
+        let (byte_count, queued_unix_millis) = (text.len(), self.unix_millis);
+        let message = OutboxRecord { id, to: to.name.clone(), to_id: to.id, state, byte_count, queued_unix_millis };
+        self.insert(OUTBOX, (id, 0, 0), &message)?;
+        self.insert_text(OUTBOX_TEXTS, (id, 0, 0), to.id, text)
+    }
+
     /// Returns the identifier of a new or released message to `peer`.
     pub(super) fn allocate_message_id(&mut self, peer: &mut Peer) -> Result<MessageId> {
-        let id = peer.conversation.outgoing.allocate_id(self.local_unix_millis, self.run_id as u32);
+        let allocate_id =
+            if is_group_id(peer.contact.id) { Outgoing::allocate_group_id } else { Outgoing::allocate_id };
+        let id = allocate_id(&mut peer.conversation.outgoing, self.local_unix_millis, self.run_id as u32);
         self.record_group_audience(peer.contact.id, id).map(|()| id)
     }
 

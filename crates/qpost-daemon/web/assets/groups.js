@@ -29,6 +29,7 @@ import { getOwnId } from "./status.js";
  * @property {boolean} is_owner_unreachable
  * @property {string | null} obstacle
  * @property {string | null} obstacle_description
+ * @property {string[]} confirmation_causes
  * @property {number} pending_client_count
  * @property {boolean} is_removal_pending
  * @property {boolean} is_catching_up
@@ -106,7 +107,7 @@ export function findGroupNotice(group) {
   if (group.obstacle === "unconfirmed_members") {
     const text =
       "This device was restored, and may not know of a removal. Nothing is sent until you check the members.";
-    return { title: "Check the members", text, action: "Check members" };
+    return { title: "Check the members", text: [text, ...group.confirmation_causes].join(" "), action: "Check members" };
   }
   return { title: "Stopped", text: "The owner is revoked, replaced or blocked. Somebody must create a new group." };
 }

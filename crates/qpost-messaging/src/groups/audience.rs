@@ -45,6 +45,8 @@ pub(super) struct Audiences {
     pub unsent: BTreeMap<MessageId, (u64, u64)>,
     /// For the other texts, oldest first.
     pub ranges: Vec<TextRange>,
+    /// By member and its first epoch: a time before which the owner had not added it, if a snapshot has stated one.
+    addition_times: BTreeMap<(ClientId, u64), u64>,
 }
 
 impl Audiences {
@@ -106,7 +108,10 @@ impl Group {
     /// Returns the first epoch after `audience` in which this client may not write.
     fn find_exclusion(&self, audience: u64) -> Option<&GroupEpoch> {
         let mut later_epochs = self.epochs.range(audience.saturating_add(1)..).map(|(_, known)| &known.epoch);
-        later_epochs.find(|epoch| !epoch.writers.contains(&self.own_id) && is_rule_enabled!(HoldAfterExclusion))
+        let known_exclusion = later_epochs.find(|epoch| !epoch.writers.contains(&self.own_id));
+        let assumed_exclusion = self.writer.assumed_exclusion.as_ref().filter(|epoch| epoch.number > audience);
+        let exclusions = known_exclusion.into_iter().chain(assumed_exclusion);
+        exclusions.min_by_key(|epoch| epoch.number).filter(|_| is_rule_enabled!(HoldAfterExclusion))
     }
 
     /// Returns whether no confirmation of a restored owner has followed epoch `number`.
@@ -166,16 +171,31 @@ impl Group {
         }
         let audience = self.writer.audiences.get_audience(text);
         let exclusion = self.find_exclusion(audience);
+        if text.is_repeated
+            && self.find_preceding_exclusion(text).is_some_and(|epoch| self.may_precede_exclusion(text, epoch))
+        {
+            return false;
+        }
         let lacks_key = || !self.includes_all_members(audience) && self.find_key(audience, round).is_none();
         exclusion.is_some() || !self.may_send_texts() || (!self.is_change_pending() && lacks_key())
     }
 
-    /// Returns whether [`Self::list_held_texts`] can have a result. It needs no idle message of `outgoing`, because audiences never
-    /// decrease from one text to the next.
+    fn precedes_exclusion(&self, text: &GroupText) -> bool {
+        self.find_exclusion(self.writer.audiences.get_audience(text)).is_some()
+    }
+
+    /// Returns whether [`Self::list_held_texts`] or [`Self::list_rejected_deleted_ids`] can have a result. It needs no idle message of
+    /// `outgoing`, because audiences never decrease from one text to the next.
     pub fn may_hold_texts(&self, outgoing: &Outgoing, round: Round) -> bool {
-        let mut texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some()).peekable();
-        texts.peek().is_some_and(|text| self.find_exclusion(self.writer.audiences.get_audience(text)).is_some())
-            || texts.any(|text| self.must_hold_text(&text, round))
+        let must_hold_text = |text: &GroupText| text.outbox_id.is_some() && self.must_hold_text(text, round);
+        outgoing.iter_group_texts().any(|text| self.precedes_exclusion(&text) || must_hold_text(&text))
+    }
+
+    /// Returns the deleted texts that the members may have rejected. The caller passes those that have only disappeared to
+    /// [`Outgoing::attach_group_text`], before [`Self::list_held_texts`].
+    pub fn list_rejected_deleted_ids(&self, outgoing: &Outgoing) -> Vec<MessageId> {
+        let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none() && text.is_delivered);
+        texts.filter(|text| self.must_hold_text(text, 0)).map(|text| text.id).collect()
     }
 
     /// Returns the outbox identifiers of the texts that no key fits in `round`, or that the members may have rejected. The caller
@@ -185,14 +205,31 @@ impl Group {
         texts.filter_map(|text| text.outbox_id).collect()
     }
 
+    /// Records the `times` that the newest snapshot states for the additions of its `members`.
+    pub(super) fn record_addition_times(&mut self, members: &[Member], times: &[(u64, u64)]) {
+        let old_times = std::mem::take(&mut self.writer.audiences.addition_times);
+        for key in members.iter().map(|member| (member.id, member.first_epoch)) {
+            let stated_time = times.iter().find(|&&(epoch, _)| epoch == key.1).map(|(_, unix_millis)| unix_millis);
+            self.writer
+                .audiences
+                .addition_times
+                .extend(old_times.get(&key).or(stated_time).map(|&millis| (key, millis)));
+        }
+    }
+
+    /// Returns a time before which the owner had not added `member`.
+    fn get_addition_time(&self, member: &Member) -> u64 {
+        match &self.ownership {
+            Some(ownership) => ownership.get_addition_time(member.id),
+            None => self.writer.audiences.addition_times.get(&(member.id, member.first_epoch)).copied().unwrap_or(0),
+        }
+    }
+
     /// Returns the newest epoch that has added a member which lacks the key of `range`, perhaps before a text of it was queued.
     fn find_omitted_epoch(&self, range: &TextRange) -> Option<u64> {
         let is_omitted = |member: &&Member| {
             may_be_omitted(member, range.epoch, range.last_round)
-                && self
-                    .ownership
-                    .as_ref()
-                    .is_none_or(|owner| owner.get_addition_time(member.id) <= range.last_unix_millis)
+                && self.get_addition_time(member) <= range.last_unix_millis
         };
         self.members.iter().filter(is_omitted).map(|member| member.first_epoch).max()
     }
@@ -204,15 +241,23 @@ impl Group {
 
     /// Updates the search for own cells, queues a floor cell if a newcomer must learn of an omitted text, and forgets the audiences of the texts that have expired.
     pub fn update_audiences(&mut self, outgoing: &mut Outgoing) {
+        let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some() || text.is_delivered);
+        let targets = BTreeMap::from_iter(texts.filter_map(|text| {
+            let exclusion = self.find_preceding_exclusion(&text)?;
+            self.may_precede_exclusion(&text, exclusion).then_some((text.id, (exclusion.number, *text.rounds.start())))
+        }));
         if !self.may_send_texts() {
             // No floor cell can leave for them, and the members stop waiting once they know of the exclusion.
-            outgoing.abandon_deleted_messages();
+            let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none());
+            let ids = Vec::from_iter(texts.map(|text| text.id).filter(|id| !targets.contains_key(id)));
+            ids.into_iter().for_each(|id| outgoing.abandon_message(id));
         }
-        let targets = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some()).filter_map(|text| {
-            let exclusion = self.find_preceding_exclusion(&text)?;
-            self.may_precede_exclusion(&text, exclusion).then_some((exclusion.number, *text.rounds.start()))
-        });
-        self.update_cell_search(targets.reduce(|left, right| (left.0.max(right.0), left.1.min(right.1))));
+        let is_unresolved =
+            |text: GroupText| text.outbox_id.is_some() && !text.is_delivered && self.precedes_exclusion(&text);
+        if targets.is_empty() && !outgoing.iter_group_texts().any(is_unresolved) {
+            self.writer.escrow.seed = None;
+        }
+        self.update_cell_search(targets.into_values().reduce(|left, right| (left.0.max(right.0), left.1.min(right.1))));
         let next_sequence = outgoing.get_next_sequence();
         let first_sequence = outgoing.iter_group_texts().find_map(|text| text.sequence).unwrap_or(next_sequence);
         // The cells of a range name the epoch of its predecessor.
@@ -241,7 +286,9 @@ impl Group {
             (number, text.sequence.map(|sequence| audiences.get_start(sequence)))
         };
         let mut texts = outgoing.iter_group_texts().filter(|text| text.is_queued && text.id <= last_id).peekable();
-        let (number, key) = self.find_key(audiences.get_audience(texts.peek()?), round)?;
+        // A repetition waits while this client searches for its cell.
+        let first_text = texts.peek().filter(|text| !(text.is_repeated && self.precedes_exclusion(text)))?;
+        let (number, key) = self.find_key(audiences.get_audience(first_text), round)?;
         let (key, first_choice) = (key.clone(), get_key_and_start(texts.peek()?));
         // A member that was added again waits only for the earlier rows, and not for a cell to its previous membership.
         let is_awaited = |text: GroupText| {

@@ -23,11 +23,11 @@ pub(super) enum CellSearch {
 
 impl Group {
     /// Returns whether the search can still show that the delivered `text` has preceded `exclusion`. The number of a group's epoch is the
-    /// round of its start.
+    /// round of its start, which can follow that round's commit.
     pub(super) fn may_precede_exclusion(&self, text: &GroupText, exclusion: &GroupEpoch) -> bool {
         let is_finished =
             matches!(self.writer.search, Some(CellSearch::Finished { epoch }) if epoch >= exclusion.number);
-        (self.owner.is_none() || *text.rounds.end() < exclusion.number)
+        (self.owner.is_none() || *text.rounds.end() <= exclusion.number)
             && self.is_reading()
             && exclusion.start.lineage == self.row_writers.get_lineage()
             && !is_finished

@@ -1,4 +1,4 @@
-//! The lists of members that a restored owner can lack. Its members keep them, and return them in their replies.
+//! The lists of members and the setting that a restored owner can lack. Its members keep them, and return them in their replies.
 
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::keys::Secret;
@@ -6,7 +6,8 @@ use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use super::{Group, GroupId, Member};
+use super::{Group, GroupId, Member, Snapshot};
+use crate::messages::TimerSetting;
 use crate::rules::is_rule_enabled;
 
 /// The most lists that a member keeps.
@@ -14,7 +15,7 @@ const MAX_MEMBER_LISTS: usize = 8;
 /// Two cycles of the receipt slots, within which an online member has one for its reply.
 const MAX_REPLY_ROUNDS: u64 = 80;
 
-/// A MAC of a [`MemberList`] under a key that only the owner has.
+/// A MAC of a [`MemberList`] or of a setting, under a key that only the owner has.
 pub type ListTag = [u8; 16];
 
 /// The members of one epoch, as a snapshot has stated them.
@@ -44,11 +45,32 @@ impl MemberList {
 
 /// Returns the tag of the `members` of `epoch` in group `id`.
 pub(super) fn compute_list_tag(key: &Secret, id: GroupId, epoch: u64, members: &[Member]) -> ListTag {
-    let tag = key.derive_secret("member list tag", &(id, epoch, members));
+    truncate_tag(key.derive_secret("member list tag", &(id, epoch, members)))
+}
+
+fn compute_setting_tag(key: &Secret, id: GroupId, setting: TimerSetting) -> ListTag {
+    truncate_tag(key.derive_secret("group setting tag", &(id, setting)))
+}
+
+fn truncate_tag(tag: Secret) -> ListTag {
     std::array::from_fn(|index| tag.expose_bytes()[index])
 }
 
-/// Returns the rounds for which an owner waits for the replies of `member_count` members. It sends a snapshot in every second round,
+/// The lifetime of a group's texts, as a snapshot has stated it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct TaggedSetting {
+    pub(super) setting: TimerSetting,
+    /// Zeros if it is from release 0.4.0.
+    pub(super) tag: ListTag,
+}
+
+impl TaggedSetting {
+    pub(super) fn is_authentic(&self, key: &Secret, id: GroupId) -> bool {
+        compute_setting_tag(key, id, self.setting).ct_eq(&self.tag).into()
+    }
+}
+
+/// Returns the rounds after which an owner asks its user about the missing replies of `member_count` members. It sends a snapshot in every second round,
 /// and a short retention, which is at least `epoch_rounds`, shortens the cycle of the slots.
 pub(super) fn count_reply_rounds(member_count: usize, epoch_rounds: u64) -> Round {
     2 * member_count as u64 + MAX_REPLY_ROUNDS.min(epoch_rounds / 2)
@@ -58,6 +80,31 @@ impl Group {
     /// Returns whether the newest epoch is that of a restored owner's confirmation. Nobody writes until a further one has started.
     pub(super) fn is_collecting_lists(&self) -> bool {
         self.confirmed_epoch == self.newest_epoch && !self.members.is_empty() && is_rule_enabled!(CollectMemberLists)
+    }
+
+    /// Gives `snapshot` of this owner the group's `setting`. A removed client learns nothing of the group's present.
+    pub fn add_setting(&self, snapshot: &mut Snapshot, setting: TimerSetting) {
+        if !snapshot.members.is_empty() {
+            let key = self.ownership.as_ref().and_then(|ownership| ownership.list_key.as_ref());
+            snapshot.timer = setting;
+            snapshot.recipient_state.setting_tag =
+                key.map(|key| compute_setting_tag(key, self.id, setting)).unwrap_or_default();
+        }
+    }
+
+    /// Keeps the `tagged` setting of a snapshot, unless this member has a later one.
+    pub(super) fn record_setting(&mut self, tagged: TaggedSetting) {
+        let old_setting = self.tagged_setting.map(|old| old.setting).unwrap_or_default();
+        if tagged.setting != TimerSetting::default() && old_setting.merge_setting(tagged.setting) == tagged.setting {
+            self.tagged_setting = Some(tagged);
+        }
+    }
+
+    /// Keeps the caller's `setting` for the replies if no snapshot since release 0.4.0 has stated one.
+    pub fn record_untagged_setting(&mut self, setting: TimerSetting) {
+        if self.tagged_setting.is_none() && self.membership == super::Membership::Joined {
+            self.record_setting(TaggedSetting { setting, tag: ListTag::default() });
+        }
     }
 
     /// Returns whether `list` shows that a member of the newest list was removed.

@@ -6,6 +6,9 @@
 mod audience;
 mod cell;
 mod cell_search;
+mod confirmation;
+mod escrow;
+mod exclusions;
 mod member_lists;
 mod notice;
 mod owner;
@@ -31,7 +34,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cell::{CellContent, EpochStart, Omission, seal_cell};
 use self::cell::{derive_entry_key, open_cell};
-pub use self::member_lists::MemberList;
+pub use self::confirmation::ConfirmationCause;
+pub use self::member_lists::{MemberList, TaggedSetting};
 pub use self::notice::{
     DropboxSize, GroupId, MAX_GROUP_NAME_BYTES, MAX_MEMBERS, MAX_WRITERS, Member, Notice, Reply, Snapshot,
 };
@@ -149,11 +153,15 @@ pub struct Group {
     /// The user's relation to it.
     pub membership: Membership,
     is_owner_unreachable: bool,
+    /// Whether that is because it is revoked or replaced.
+    is_owner_lost: bool,
     own_id: ClientId,
     /// Those of the newest epoch.
     members: Vec<Member>,
     /// The lists of the newest snapshot, and of the earlier ones that the owner may lack, oldest first. The owner has none.
     member_lists: Vec<MemberList>,
+    /// The latest setting of a snapshot, which the owner may lack too.
+    tagged_setting: Option<TaggedSetting>,
     epochs: BTreeMap<u64, KnownEpoch>,
     /// The number of the newest epoch, which outlasts its key.
     newest_epoch: u64,
@@ -197,9 +205,11 @@ impl Group {
             owner,
             membership: Membership::Invited,
             is_owner_unreachable: false,
+            is_owner_lost: false,
             own_id,
             members: Vec::new(),
             member_lists: Vec::new(),
+            tagged_setting: None,
             epochs: BTreeMap::new(),
             newest_epoch: 0,
             erased_epoch: 0,
@@ -268,8 +278,8 @@ impl Group {
     /// Records whether the user has blocked the owner, and whether that `is_lost`: revoked or replaced. A lost owner can have given
     /// a new key to a writer, and not to this client.
     pub fn handle_owner_state(&mut self, is_blocked: bool, is_lost: bool) {
-        self.has_loss |= is_lost && !self.is_owner_unreachable && self.membership == Membership::Joined;
-        self.is_owner_unreachable = is_blocked || is_lost;
+        self.has_loss |= is_lost && !self.is_owner_lost && self.membership == Membership::Joined;
+        (self.is_owner_unreachable, self.is_owner_lost) = (is_blocked || is_lost, is_lost);
     }
 
     /// Returns whether this state has given up a key or a row, since the previous call, that can have had an unread text.
@@ -294,12 +304,17 @@ impl Group {
         self.has_key(number) && self.epochs.range(number..).all(|(_, known)| known.epoch.key.is_some())
     }
 
-    fn insert_epoch(&mut self, epoch: GroupEpoch, first_member_epoch: u64) {
+    fn insert_epoch(&mut self, mut epoch: GroupEpoch, first_member_epoch: u64) {
         let number = epoch.number;
         self.newest_epoch = self.newest_epoch.max(number);
+        let is_refused = epoch.key.is_some() && number <= self.erased_epoch && is_rule_enabled!(IgnoreErasedKey);
+        // An epoch whose key this client refuses can still show from which row its texts were rejected.
+        if is_refused && self.is_unknown_exclusion(&epoch) {
+            epoch = GroupEpoch { key: None, rounds: 0..0, ..epoch };
+        }
         // A removal states the number of an epoch whose key a later invitation can bring.
         let is_new = match epoch.key {
-            Some(_) => !self.has_key(number) && (number > self.erased_epoch || !is_rule_enabled!(IgnoreErasedKey)),
+            Some(_) => !self.has_key(number) && !is_refused,
             None => !self.epochs.contains_key(&number),
         };
         if is_new {
@@ -369,10 +384,11 @@ impl Group {
     }
 
     /// Applies a `snapshot` that the owner has sent in `row`. Snapshots may repeat, and come in any order.
-    pub fn handle_snapshot(&mut self, Snapshot { members, epochs, recipient_state, .. }: Snapshot, row: u64) {
+    pub fn handle_snapshot(&mut self, Snapshot { members, epochs, timer, recipient_state, .. }: Snapshot, row: u64) {
         let numbers = Vec::from_iter(epochs.iter().map(|epoch| epoch.number));
         let (number, old_members) = (numbers.last().copied().unwrap_or(0), self.members.clone());
         let old_number = self.newest_epoch;
+        self.assume_omitted_exclusion(recipient_state.omitted_exclusions);
         let own_member = members.iter().find(|member| get_ledger_id(member.id) == self.own_id);
         let first_epoch = own_member.map(|member| member.first_epoch);
         if self.ownership.is_none() {
@@ -387,11 +403,14 @@ impl Group {
         let is_newest = number > self.newest_epoch || is_repeated_invitation;
         // A writer can have used a key that the owner no longer knows.
         let is_confirmed = recipient_state.confirmed_epoch > self.confirmed_epoch && self.is_reading();
-        let unknown_epoch = is_confirmed.then(|| recipient_state.confirmed_epoch - 1);
         self.confirmed_epoch = self.confirmed_epoch.max(recipient_state.confirmed_epoch);
+        // This snapshot can have the key of a later missing epoch, which has stood for that one.
+        let is_unreported = is_confirmed || self.missing_epoch >= Some(self.confirmed_epoch);
+        let unknown_epoch = is_unreported.then(|| self.confirmed_epoch.saturating_sub(1));
         if is_newest {
             self.update_membership(first_epoch, is_repeated_invitation);
             self.adopt_members(&members, number);
+            self.record_addition_times(&members, &recipient_state.addition_times);
         }
         self.invitation_round = self.invitation_round.max(recipient_state.invitation_round);
         self.addition_unix_millis = self.addition_unix_millis.max(recipient_state.addition_unix_millis);
@@ -413,6 +432,8 @@ impl Group {
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
         let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
         if self.ownership.is_none() {
+            recipient_state.escrow_key.into_iter().for_each(|key| self.record_escrow_key(key));
+            self.record_setting(TaggedSetting { setting: timer, tag: recipient_state.setting_tag });
             self.record_member_list(list, is_confirmed);
             if self.membership == Membership::Joined && self.has_unverified_members() {
                 self.reply = Some(Transmission::Queued);
@@ -528,10 +549,11 @@ impl Group {
         if self.ownership.as_ref().is_some_and(|ownership| ownership.is_sending_last_texts || self.members.len() > 1) {
             return;
         }
+        self.keep_exclusion_writers();
         self.epochs.retain(|_, known| known.epoch.key.is_none());
         self.missing_epoch = None;
         if self.ownership.is_none() {
-            (self.members, self.member_lists) = Default::default();
+            (self.members, self.member_lists, self.tagged_setting, self.writer.escrow) = Default::default();
         }
     }
 
@@ -559,7 +581,8 @@ impl Group {
             _ => Reply::Joined,
         };
         let (invitation_round, earlier_list) = (self.invitation_round, self.find_earlier_list().cloned());
-        Notice::Reply { id: self.id, epoch: self.newest_epoch, reply, invitation_round, earlier_list }
+        let (id, epoch, setting) = (self.id, self.newest_epoch, self.tagged_setting);
+        Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting }
     }
 
     /// Records what became of `submission`, if it carried a notice of this group.
@@ -611,7 +634,7 @@ impl Group {
 
     /// Records that this state is a copy, whose original may have changed the members since.
     pub fn handle_restore(&mut self) {
-        self.ownership.iter_mut().for_each(Ownership::handle_restore);
+        self.ownership.iter_mut().for_each(|ownership| ownership.handle_restore(self.reading_round));
     }
 
     /// Ends, erases and starts the epochs that are due at `reading`.
@@ -620,11 +643,11 @@ impl Group {
         // Only a snapshot that follows this client's reinstatement counts.
         self.undecrypted_row =
             self.undecrypted_row.map(|row| if row == u64::MAX { reading.size.row_count } else { row });
-        let is_collection_round = self.is_collecting_lists() && reading.round > self.reading_round;
-        if let Some(ownership) = &mut self.ownership {
-            ownership.list_key = Some(reading.list_key.clone());
-            ownership.collection_round_count += u64::from(is_collection_round);
+        if self.is_collecting_lists() && reading.round > self.reading_round {
+            self.count_reply_round(reading.epoch_rounds);
         }
+        self.ownership.iter_mut().for_each(|ownership| ownership.list_key = Some(reading.list_key.clone()));
+        self.review_reports();
         if self.owner.is_some() && (self.membership == Membership::Joined || self.is_collecting_lists()) {
             self.reading_round = self.reading_round.max(reading.round);
         }

@@ -11,7 +11,8 @@ use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::cell::Omission;
-use super::member_lists::{ListTag, MemberList};
+use super::escrow::EscrowKey;
+use super::member_lists::{ListTag, MemberList, TaggedSetting};
 use crate::messages::{MAX_NOTICE_BYTES, TimerSetting};
 
 /// The most members of a group, besides its owner.
@@ -87,7 +88,7 @@ pub struct Snapshot {
 }
 
 /// What a snapshot states about its recipient. One of release 0.4.0 has the default.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RecipientState {
     /// The time at which the user of the owner added it.
     pub addition_unix_millis: u64,
@@ -101,6 +102,14 @@ pub struct RecipientState {
     pub list_tag: ListTag,
     /// The latest text that the owner has read under a key from before the recipient's addition, with its writer.
     pub omission: Option<(ClientId, Omission)>,
+    /// The key to which it seals its texts that disappear.
+    pub escrow_key: Option<EscrowKey>,
+    /// For each run of its exclusions that the snapshot omits: the number of the last one. The others are 0.
+    pub omitted_exclusions: [u64; 2],
+    /// That of [`Snapshot::timer`], with which the recipient can return it to the owner.
+    pub setting_tag: ListTag,
+    /// For a writer: the latest epochs that have added a present member, each with the time of the first such addition.
+    pub addition_times: Vec<(u64, u64)>,
 }
 
 /// The answer of a member that has accepted the invitation.
@@ -135,6 +144,9 @@ pub enum Notice {
         /// A list that the owner may lack. It follows `invitation_round`.
         #[serde(skip)]
         earlier_list: Option<MemberList>,
+        /// The group's setting, unless it has never been changed. It follows `earlier_list`.
+        #[serde(skip)]
+        setting: Option<TaggedSetting>,
     },
 }
 
@@ -157,8 +169,10 @@ impl Notice {
     pub fn into_bytes(mut self) -> Vec<u8> {
         loop {
             let bytes = match &self {
-                Self::Snapshot(snapshot) => encode(&(&self, snapshot.recipient_state)),
-                Self::Reply { invitation_round, earlier_list, .. } => encode(&(&self, invitation_round, earlier_list)),
+                Self::Snapshot(snapshot) => encode(&(&self, &snapshot.recipient_state)),
+                Self::Reply { invitation_round, earlier_list, setting, .. } => {
+                    encode(&(&self, invitation_round, earlier_list, setting))
+                }
             };
             match &mut self {
                 Self::Snapshot(Snapshot { epochs, recipient_state, exclusion_numbers, .. })
@@ -187,8 +201,8 @@ impl Notice {
             }
             Self::Snapshot(snapshot) => snapshot.recipient_state = decode(rest).ok()?,
             Self::Reply { .. } if rest.is_empty() => {}
-            Self::Reply { invitation_round, earlier_list, .. } => {
-                (*invitation_round, *earlier_list) = decode(rest).ok()?
+            Self::Reply { invitation_round, earlier_list, setting, .. } => {
+                (*invitation_round, *earlier_list, *setting) = decode(rest).ok()?
             }
         }
         Some(notice).filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))

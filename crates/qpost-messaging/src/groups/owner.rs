@@ -9,7 +9,10 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::cell::Omission;
-use super::member_lists::{MemberList, compute_list_tag, count_reply_rounds};
+use super::confirmation::{ReplyWait, Reports};
+use super::escrow::EscrowKey;
+use super::exclusions::{Exclusions, create_removal_epoch};
+use super::member_lists::{MemberList, compute_list_tag};
 use super::notice::{
     DropboxSize, GroupEpoch, MAX_MEMBERS, MAX_WRITERS, Member, Notice, RecipientState, Reply, Snapshot,
 };
@@ -24,8 +27,9 @@ pub(super) const MIN_SNAPSHOT_EPOCHS: usize = 8;
 const EPOCH_OVERHEAD_WRITERS: usize = 25;
 /// The room of a snapshot that only the epochs of removals use.
 pub(super) const RESERVED_EPOCHS: usize = 2;
-/// The exclusions of one writer that an owner keeps: the latest that it knows, the next one, and the newest ones.
-pub(super) const MAX_EXCLUSIONS: usize = 4;
+
+/// The most entries of [`RecipientState::addition_times`].
+pub(super) const MAX_ADDITION_TIMES: usize = 3;
 
 /// A request of the user, which the next epoch applies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -133,9 +137,8 @@ pub(super) struct Ownership {
     pub changes: Vec<QueuedChange>,
     pub deliveries: BTreeMap<ClientId, Delivery>,
     pub invitations: BTreeMap<ClientId, Invitation>,
-    /// By ledger identifier: the number and the start of each epoch that has ended a client's right to write, oldest first. They
-    /// outlast the epochs, because that client can return at any time, and must learn which of its texts were rejected.
-    pub exclusions: BTreeMap<ClientId, Vec<(u64, DropboxSize)>>,
+    /// By ledger identifier.
+    pub exclusions: BTreeMap<ClientId, Exclusions>,
     /// The epochs since all snapshots were last delivered.
     pub undelivered_epoch_count: usize,
     /// A removed client can have the keys of the epochs before this one.
@@ -151,8 +154,9 @@ pub(super) struct Ownership {
     /// The lists of earlier epochs have no tag, because this state was restored from release 0.4.0. It is `u64::MAX` from the
     /// conversion until the next epoch.
     pub first_tagged_epoch: u64,
-    /// The rounds in which it has been online, and has waited for the replies to its confirmation.
-    pub collection_round_count: u64,
+    /// That for the replies to its confirmation.
+    pub reply_wait: ReplyWait,
+    pub reports: Reports,
 }
 
 impl Ownership {
@@ -171,6 +175,16 @@ impl Ownership {
         self.invitations.get(&id).map_or(0, |invitation| invitation.unix_millis)
     }
 
+    /// Returns the [`RecipientState::addition_times`] of `members`.
+    fn list_addition_times(&self, members: &[Member]) -> Vec<(u64, u64)> {
+        let mut times = BTreeMap::new();
+        for member in members {
+            let unix_millis = times.entry(member.first_epoch).or_insert(u64::MAX);
+            *unix_millis = self.get_addition_time(member.id).min(*unix_millis);
+        }
+        times.into_iter().rev().take(MAX_ADDITION_TIMES).collect()
+    }
+
     /// Queues a snapshot with `omission` of `writer` for the member `id`, if that follows its addition and its earlier omissions.
     pub fn record_omission(&mut self, id: ClientId, writer: ClientId, omission: Omission) {
         let invitation = self.invitations.entry(id).or_default();
@@ -181,15 +195,25 @@ impl Ownership {
         }
     }
 
-    pub fn handle_restore(&mut self) {
+    /// Returns whether the user has repeated the invitation of the member `id` after the start of `epoch`.
+    pub fn is_invited_after(&self, id: ClientId, epoch: u64) -> bool {
+        self.invitations.get(&id).is_some_and(|invitation| invitation.round > epoch)
+    }
+
+    /// The latest reading of the backup was in `reading_round`.
+    pub fn handle_restore(&mut self, reading_round: Round) {
+        // The original can have sent such an invitation, and removed that member since.
+        for invitation in self.invitations.values_mut().filter(|invitation| invitation.round == Round::MAX) {
+            invitation.round = reading_round + 1;
+        }
         self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
-        (self.has_unread_snapshot, self.is_sending_last_texts, self.collection_round_count) = (true, false, 0);
+        (self.has_unread_snapshot, self.is_sending_last_texts, self.reply_wait) = (true, false, ReplyWait::default());
     }
 
     /// Awaits a further reply of each member, and repeats each notice of a removal, because the original can have added its recipient
     /// again.
     fn start_list_collection(&mut self) {
-        self.collection_round_count = 0;
+        self.reply_wait = ReplyWait::default();
         for delivery in self.deliveries.values_mut() {
             (delivery.transmission, delivery.has_joined, delivery.informed_row_count) =
                 (Transmission::Queued, false, None);
@@ -280,7 +304,7 @@ fn add_member(members: &mut Vec<Member>, new_member: Member) {
 }
 
 /// Returns `members` after `changes`, which epoch `number` applies.
-fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> Vec<Member> {
+pub(super) fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> Vec<Member> {
     let mut members = members.to_vec();
     for &change in changes {
         match change {
@@ -306,11 +330,6 @@ fn apply_changes(members: &[Member], changes: &[QueuedChange], number: u64) -> V
 fn has_removal(old_members: &[Member], new_members: &[Member]) -> bool {
     let is_kept = |old: &Member| new_members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch));
     !old_members.iter().all(is_kept)
-}
-
-/// Returns what a client learns of an epoch that excludes it.
-fn create_removal_epoch(number: u64, start: DropboxSize) -> GroupEpoch {
-    GroupEpoch { number, key: None, start, rounds: 0..0, is_renewal: false, writers: Vec::new() }
 }
 
 impl Group {
@@ -440,8 +459,13 @@ impl Group {
         }
     }
 
-    /// Lets a restored owner continue with the members that it knows. Their next epoch supersedes any unknown one.
+    /// Lets a restored owner continue with the members that it knows. Their next epoch supersedes any unknown one. A further call
+    /// decides [`Self::list_confirmation_causes`].
     pub fn confirm_members(&mut self) -> Result<(), ChangeError> {
+        if !self.list_confirmation_causes().is_empty() {
+            self.confirm_reports();
+            return Ok(());
+        }
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
         let ownership = ownership.ok_or(ChangeError::NotOwner)?;
         if let Some(change_count) = ownership.restored_change_count {
@@ -494,39 +518,12 @@ impl Group {
         }
         let is_removed = |member: &Member| member.id != own_id && list.excludes_member(member, holder);
         for Member { id, .. } in self.members.clone().into_iter().filter(is_removed) {
-            let invitation = self.ownership.as_ref().and_then(|ownership| ownership.invitations.get(&id));
-            self.queue_removal(match invitation.is_some_and(|invitation| invitation.round > epoch) {
+            self.queue_removal(match self.ownership.as_ref().is_some_and(|owner| owner.is_invited_after(id, epoch)) {
                 true => QueuedChange::Return { id, epoch },
                 false => QueuedChange::Departure { id, epoch },
             });
         }
         self.inform_former_members(&list.members, epoch);
-    }
-
-    /// Applies the `list` in a reply of `sender`, if this client has issued it.
-    pub fn handle_earlier_list(&mut self, sender: ClientId, list: &MemberList) {
-        let Some(ownership) = self.ownership.as_ref().filter(|_| list.epoch < self.newest_epoch) else { return };
-        if ownership.list_key.as_ref().is_some_and(|key| list.is_authentic(key, self.id)) {
-            self.handle_late_list(list, sender);
-        } else if list.epoch < ownership.first_tagged_epoch && ownership.first_tagged_epoch <= self.confirmed_epoch {
-            // Such a list makes this client send no cell to a further one.
-            let mut list = list.clone();
-            list.members.retain(|listed| {
-                listed.first_epoch <= list.epoch && self.members.iter().any(|member| member.id == listed.id)
-            });
-            self.handle_late_list(&list, sender);
-        }
-    }
-
-    /// Returns whether a member of the confirmed list has not replied, and still has time for that.
-    fn is_awaiting_replies(&self, epoch_rounds: u64) -> bool {
-        let Some(ownership) = self.ownership.as_ref().filter(|_| self.is_collecting_lists()) else { return false };
-        // A member that an earlier list has removed can know of its later addition.
-        let mut changes = ownership.changes.clone();
-        changes.retain(|change| !matches!(*change, QueuedChange::Departure { epoch, .. } if epoch < self.newest_epoch));
-        let is_awaited = |member: &Member| member.first_epoch <= self.newest_epoch && !self.has_joined(member.id);
-        ownership.collection_round_count < count_reply_rounds(self.members.len(), epoch_rounds)
-            && apply_changes(&self.members, &changes, u64::MAX).iter().any(is_awaited)
     }
 
     /// Returns the start of the epochs up to the newest that are known not to list `id`.
@@ -542,12 +539,13 @@ impl Group {
     ///
     /// Only a removal starts an epoch that can displace an undelivered key from the snapshots.
     pub(super) fn start_due_epoch(&mut self, reading: &Reading, rng: &mut Rng) {
-        let is_removal = self.is_change_pending() && has_removal(&self.members, &self.list_members());
+        let is_confirmation = self.confirmed_epoch > self.newest_epoch;
+        let is_removal =
+            is_confirmation || (self.is_change_pending() && has_removal(&self.members, &self.list_members()));
         let writer_count = self.epochs.values().map(|known| known.epoch.writers.len()).fold(0, usize::max);
         let capacity = MIN_SNAPSHOT_EPOCHS * (MAX_WRITERS + 1 + EPOCH_OVERHEAD_WRITERS);
         let max_epoch_count = capacity / (writer_count + EPOCH_OVERHEAD_WRITERS) - RESERVED_EPOCHS;
-        let (is_awaiting_replies, may_lack_epoch) =
-            (self.is_awaiting_replies(reading.epoch_rounds), self.may_lack_epoch());
+        let (is_awaiting_replies, may_lack_epoch) = (self.is_awaiting_replies(), self.may_lack_epoch());
         let Some(ownership) = &mut self.ownership else { return };
         let is_closing =
             self.membership == Membership::Left && !(ownership.is_sending_last_texts && reading.has_undelivered_text);
@@ -570,7 +568,7 @@ impl Group {
         if ownership.restored_change_count.is_some()
             || (is_awaiting_replies && !is_closing)
             || (ownership.undelivered_epoch_count.min(self.epochs.len()) >= max_epoch_count && !is_removal)
-            || (is_closing && !is_all_delivered && self.epochs.contains_key(&self.newest_epoch))
+            || (is_closing && !is_all_delivered && !is_confirmation && self.epochs.contains_key(&self.newest_epoch))
             || (self.members.is_empty() && ownership.changes.is_empty())
             || (is_renewal && round + epoch_rounds / 2 < end_round)
         {
@@ -637,8 +635,8 @@ impl Group {
     /// messages they can then read from their acceptance on. A further epoch overtakes no queued snapshot.
     pub fn find_snapshot_recipient(&self) -> Option<(ClientId, bool)> {
         let ownership = self.ownership.as_ref().filter(|ownership| ownership.restored_change_count.is_none())?;
-        // After a long absence, the next epoch comes first.
-        if !self.members.is_empty() && !self.has_key(self.newest_epoch) {
+        // After a long absence or a confirmation, the next epoch comes first. A writer would take the old one for the newest.
+        if !self.members.is_empty() && (!self.has_key(self.newest_epoch) || self.confirmed_epoch > self.newest_epoch) {
             return None;
         }
         let is_saved = self.is_own_snapshot_saved();
@@ -652,24 +650,6 @@ impl Group {
             (id != self.own_id, !self.is_urgent(id, delivery), delivery.queued_epoch, is_late, delivery.round)
         };
         queued.min_by_key(get_rank).map(|(&id, delivery)| (id, self.is_urgent(id, delivery)))
-    }
-
-    /// Records the writers that the new epoch `number` or its successor has excluded. A restored owner learns of epochs in any order.
-    pub(super) fn record_exclusions(&mut self, number: u64) {
-        let Some(ownership) = &mut self.ownership else { return };
-        let epochs = self.epochs.values().map(|known| &known.epoch);
-        let pairs = epochs.clone().zip(epochs.skip(1));
-        for (previous, epoch) in pairs.filter(|(previous, epoch)| [previous.number, epoch.number].contains(&number)) {
-            for &id in previous.writers.iter().filter(|id| !epoch.writers.contains(id)) {
-                let exclusions = ownership.exclusions.entry(id).or_default();
-                if let Err(index) = exclusions.binary_search_by_key(&epoch.number, |exclusion| exclusion.0) {
-                    exclusions.insert(index, (epoch.number, epoch.start));
-                }
-                if exclusions.len() > MAX_EXCLUSIONS {
-                    exclusions.remove(2);
-                }
-            }
-        }
     }
 
     /// Returns the snapshot for the result of [`Self::find_snapshot_recipient`]. It also states each exclusion of `recipient`, whose
@@ -691,15 +671,25 @@ impl Group {
                 (recipient_state.addition_unix_millis, recipient_state.omission) =
                     (invitation.unix_millis, invitation.omission);
             }
-            let exclusions = ownership.exclusions.get(&get_ledger_id(recipient)).into_iter().flatten();
-            let exclusions = exclusions.filter(|_| is_rule_enabled!(StateExclusions));
-            epochs.extend(exclusions.map(|&(number, start)| (number, create_removal_epoch(number, start))));
+            if member.is_some_and(|member| member.is_writer) {
+                recipient_state.addition_times = ownership.list_addition_times(&self.members);
+            }
+            let exclusions = ownership.exclusions.get(&get_ledger_id(recipient));
+            let (stated_epochs, omitted_numbers) = exclusions
+                .filter(|_| is_rule_enabled!(StateExclusions))
+                .map(Exclusions::select_epochs)
+                .unwrap_or_default();
+            epochs.extend(stated_epochs.into_iter().map(|epoch| (epoch.number, epoch)));
+            recipient_state.omitted_exclusions = omitted_numbers;
         }
         // The recipient can have been a writer of an epoch that the confirmation has skipped.
         let confirmed = self.epochs.get(&self.confirmed_epoch).map(|known| &known.epoch);
         let confirmed = confirmed.filter(|epoch| !epoch.writers.contains(&get_ledger_id(recipient)));
         epochs.extend(confirmed.map(|epoch| (epoch.number, create_removal_epoch(epoch.number, epoch.start))));
         let exclusion_numbers = Vec::from_iter(epochs.keys().copied());
+        let is_excluded = member.is_none() || !exclusion_numbers.is_empty();
+        let list_key = self.ownership.as_ref().and_then(|ownership| ownership.list_key.as_ref());
+        recipient_state.escrow_key = list_key.map(|key| EscrowKey::derive_key(key, self.id, recipient, is_excluded));
         for (&number, known) in self.epochs.iter().filter(|(_, known)| known.epoch.key.is_some()) {
             let is_listed = known.member_ids.contains(&recipient);
             let is_sent = member.is_some_and(|member| {
@@ -733,11 +723,10 @@ impl Group {
             && (number >= self.newest_epoch || !self.is_collecting_lists());
         let removal = member.is_none().then(|| self.get_removal_start(sender));
         let Some(ownership) = self.ownership.as_mut().filter(|_| sender != self.own_id) else { return };
-        // The sender has applied every exclusion up to its newest epoch. A removed one can be restored from before the latest.
         let mut lacks_exclusion = false;
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
-            lacks_exclusion = exclusions.last().is_some_and(|exclusion| exclusion.0 > number);
-            exclusions.drain(..exclusions.partition_point(|exclusion| exclusion.0 <= number).saturating_sub(1));
+            lacks_exclusion = exclusions.epochs.last().is_some_and(|exclusion| exclusion.0 > number);
+            exclusions.known_epoch = number;
         }
         // A removed client that answers an invitation has not applied the notice of its removal. One that has left needs it to
         // learn which of its texts were rejected.

@@ -8,6 +8,7 @@ use qpost_protocol::{ClientId, Round};
 use serde::Deserialize;
 
 use super::audience::TextRange;
+use super::exclusions::Exclusions;
 use super::owner::{Delivery, Ownership, QueuedChange};
 use super::writer::Barrier;
 use super::{Change, DropboxSize, EpochStart, Group, GroupEpoch, GroupId, KnownEpoch, Member, MemberList, Membership};
@@ -71,7 +72,11 @@ impl V1Ownership {
         Ownership {
             changes: self.changes.into_iter().filter(|_| !is_closed).map(QueuedChange::Request).collect(),
             deliveries: self.deliveries.into_iter().map(convert_delivery).collect(),
-            exclusions: self.exclusions,
+            exclusions: self
+                .exclusions
+                .into_iter()
+                .map(|(id, epochs)| (id, Exclusions { epochs, ..Exclusions::default() }))
+                .collect(),
             undelivered_epoch_count: self.undelivered_epoch_count,
             removal_epoch: newest_epoch,
             restored_change_count: self.restored_change_count,
@@ -91,6 +96,7 @@ impl From<V1Group> for Group {
         let mut group = Self {
             membership: old.membership,
             is_owner_unreachable: old.is_owner_unreachable,
+            is_owner_lost: old.is_owner_unreachable,
             members: old.members.clone(),
             epochs: old.epochs.into_iter().map(convert_epoch).collect(),
             newest_epoch: old.newest_epoch,
@@ -127,7 +133,8 @@ impl From<V1Group> for Group {
             for id in
                 writer_ids.into_iter().filter(|&id| old.members.iter().all(|member| get_ledger_id(member.id) != id))
             {
-                let removal = exclusions.get(&id).and_then(|exclusions| exclusions.last()).map(|&(_, start)| start);
+                let removal =
+                    exclusions.get(&id).and_then(|exclusions| exclusions.epochs.last()).map(|&(_, start)| start);
                 if deliveries.keys().all(|&other| get_ledger_id(other) != id) {
                     deliveries.insert(id, Delivery { removal, round: Some(0), is_suspended: true, ..Delivery::NEW });
                 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::audience::Audiences;
 use super::cell::{EpochStart, Omission};
 use super::cell_search::CellSearch;
-use super::{DropboxSize, Group, Membership};
+use super::escrow::Escrow;
+use super::{DropboxSize, Group, GroupEpoch, Membership};
 use crate::messages::{MessageId, Outgoing};
 use crate::rules::is_rule_enabled;
 
@@ -76,6 +77,9 @@ pub(super) struct Writer {
     pub audiences: Audiences,
     pub barrier: Option<Barrier>,
     pub search: Option<CellSearch>,
+    pub escrow: Escrow,
+    /// Stands for the exclusions that a snapshot had no room for. It starts with the newest epoch that this client had known before.
+    pub assumed_exclusion: Option<GroupEpoch>,
 }
 
 /// Some messages wait only for the owner's cells that were delivered before they were written, so that a stream of mail from
@@ -140,7 +144,7 @@ impl Group {
         let has_revoked_member = self.members.iter().any(|member| revoked_ids.contains(get_ledger_id(member.id)));
         let obstacles = [
             (self.is_owner_unreachable, Obstacle::OwnerUnreachable),
-            (self.needs_confirmation(), Obstacle::UnconfirmedMembers),
+            (self.needs_confirmation() || !self.list_confirmation_causes().is_empty(), Obstacle::UnconfirmedMembers),
             (self.has_unverified_members(), Obstacle::UnverifiedMembers),
             (self.is_change_pending(), Obstacle::PendingChange),
             (self.is_epoch_ended && is_rule_enabled!(StopAtEpochEnd), Obstacle::EpochEnded),

@@ -17,6 +17,9 @@ use crate::{Arrival, Watermark};
 /// Replaces the predecessor of a writer's first message to a membership. No message has it.
 const EARLIER_MEMBERSHIP_ID: MessageId = MessageId(0);
 
+/// The precision of the time in the identifier of a text.
+const ID_TIME_MILLIS: u64 = 86_400_000;
+
 /// What the choice of a key needs of a message.
 pub(crate) struct GroupText {
     pub id: MessageId,
@@ -27,6 +30,8 @@ pub(crate) struct GroupText {
     pub sent_unix_millis: u64,
     pub is_queued: bool,
     pub is_delivered: bool,
+    /// Whether it is queued only to repeat saved cells, which can have been delivered in any row.
+    pub is_repeated: bool,
     /// Its delivered parts are in earlier rows.
     pub row_count: u64,
     /// Its parts were submitted in these.
@@ -43,12 +48,27 @@ impl UnconfirmedMessage {
         self.get_stage() < Stage::Delivered && self.parts.iter().any(is_expired)
     }
 
+    fn is_repeated(&self) -> bool {
+        self.is_queued() && self.reported_stage == Stage::Saved
+    }
+
     fn is_deleted_and_queued(&self) -> bool {
         self.outbox_id.is_none() && self.is_queued()
     }
 }
 
 impl Outgoing {
+    /// Returns the identifier of a text that is written at `local_unix_millis`. It has only the day, because a newcomer sees that of
+    /// the last text before its addition.
+    pub fn allocate_group_id(&mut self, local_unix_millis: u64, run_tag: u32) -> MessageId {
+        self.allocate_id(local_unix_millis - local_unix_millis % ID_TIME_MILLIS, run_tag)
+    }
+
+    /// Lets the identifiers of a writer that is restored at `local_unix_millis` exceed those of its original.
+    pub fn skip_group_ids(&mut self, local_unix_millis: u64) {
+        self.allocate_id(local_unix_millis, 0);
+    }
+
     /// Returns a bound on the identifiers of the messages.
     pub fn get_highest_id(&self) -> MessageId {
         self.highest_id
@@ -73,21 +93,46 @@ impl Outgoing {
                     (None, sent_unix_millis)
                 }
             };
-            let row_count = message.parts.iter().filter_map(|part| part.find_row_count()).fold(0, u64::max);
-            let (outbox_id, is_queued) = (message.outbox_id, message.is_queued());
+            let (outbox_id, is_queued, is_repeated) = (message.outbox_id, message.is_queued(), message.is_repeated());
+            let row_counts = message.parts.iter().filter_map(|part| part.find_row_count());
+            let row_count = if is_repeated { u64::MAX } else { row_counts.fold(0, u64::max) };
             let is_delivered = message.get_stage() == Stage::Delivered;
-            let rounds = message.iter_rounds().min().unwrap_or(0)..=message.iter_rounds().fold(0, Round::max);
-            GroupText { id, outbox_id, sequence, sent_unix_millis, is_queued, is_delivered, row_count, rounds }
+            let repeated_rounds = message.lost_parts.iter().map(|(submission, _)| submission.round);
+            let rounds = Vec::from_iter(message.iter_rounds().chain(repeated_rounds.filter(|_| is_repeated)));
+            let rounds = rounds.iter().copied().min().unwrap_or(0)..=rounds.iter().copied().fold(0, Round::max);
+            GroupText {
+                id,
+                outbox_id,
+                sequence,
+                sent_unix_millis,
+                is_queued,
+                is_delivered,
+                is_repeated,
+                row_count,
+                rounds,
+            }
         })
     }
 
-    /// Records that the delivered cell of `submission` is in `row`.
+    /// Records that the cell of `submission` is in `row`. That ends its repetition.
     pub fn record_group_row(&mut self, submission: SubmissionId, row: u64) {
-        for part in self.messages.values_mut().flat_map(|message| &mut message.parts) {
-            if part.get_stage() == Stage::Delivered && part.get_submission() == Some(submission) {
-                *part = Transmission::Delivered { submission, row_count: row + 1 };
+        let delivered = Transmission::Delivered { submission, row_count: row + 1 };
+        for message in self.messages.values_mut() {
+            for (_, index) in message.lost_parts.extract_if(.., |&mut (lost, _)| lost == submission) {
+                message.parts[index] = delivered;
             }
+            let is_found = |part: &&mut Transmission| {
+                part.get_stage() == Stage::Delivered && part.get_submission() == Some(submission)
+            };
+            message.parts.iter_mut().filter(is_found).for_each(|part| *part = delivered);
         }
+    }
+
+    /// Gives the deleted text `id` its `outbox_id` again. Returns its first identifier, if it has been released.
+    pub fn attach_group_text(&mut self, id: MessageId, outbox_id: u64) -> Option<MessageId> {
+        let message = self.messages.get_mut(&id)?;
+        message.outbox_id = Some(outbox_id);
+        message.layout.sealing.find_original_id()
     }
 
     /// Reports the texts with `outbox_ids` as not sent. The caller then detaches them like deleted ones, so that no later text
@@ -97,7 +142,7 @@ impl Outgoing {
         let hold_text = |message: &mut UnconfirmedMessage| {
             // The last texts are cancelled then, so that their successor reports no gap.
             message.was_saved = false;
-            if message.is_queued() { None } else { message.requeue_parts() }
+            if message.is_queued() && !message.is_repeated() { None } else { message.requeue_parts() }
         };
         self.messages.values_mut().filter(is_held).filter_map(hold_text).collect()
     }

@@ -259,3 +259,56 @@ fn member_that_catches_up_between_two_absences_gets_no_notice_of_loss() {
     }
     assert!(!model.groups[0].has_loss, "W570: a member that has read every line has a notice of loss");
 }
+
+/// Returns the group of an online member of a network with 10 servers, after a text in every tenth round. Its `writer_count` writers have
+/// one column and different pages, each of which needs two of the nine polls that the column has while a page grows.
+fn read_writers_of_one_column(writer_count: u32, retention_rounds: u64, loss_probability: f64) -> Model {
+    let parameters = Parameters::derive_defaults(10, 336 * writer_count as usize, Duration::from_secs(60), 0);
+    let network = ModelNetwork::new(&parameters, 10, 2, retention_rounds);
+    let mut model = Model::join_network(network, 1, 2 * retention_rounds + 1000, 1);
+    model.skip_stored_rows();
+    model.join_group((0..writer_count).map(|index| ClientId(336 * index)).collect(), false);
+    model.loss_probability = loss_probability;
+    for _ in 0..retention_rounds / 5 + 20 {
+        model.run_rounds(10);
+        model.add_group_cells(0, 1, 1);
+    }
+    model.run_rounds(retention_rounds + 100);
+    model
+}
+
+#[test]
+fn member_reads_8_writers_of_one_column_although_30_percent_of_its_fetches_fail() {
+    for retention_rounds in [40, 400, RETENTION_ROUNDS] {
+        let group = read_writers_of_one_column(8, retention_rounds, 0.3).groups.remove(0);
+        assert!(group.unread.is_empty(), "retention_rounds is {retention_rounds}");
+        assert!(!group.has_loss || retention_rounds < RETENTION_ROUNDS);
+    }
+}
+
+#[test]
+fn member_reads_12_writers_of_one_column_with_a_retention_of_a_week_and_is_otherwise_told_of_its_loss() {
+    let [short, week] =
+        [100, RETENTION_ROUNDS].map(|rounds| read_writers_of_one_column(12, rounds, 0.0).groups.remove(0));
+    assert!((short.unread.is_empty() || short.has_loss) && week.unread.is_empty() && !week.has_loss);
+}
+
+#[test]
+#[should_panic(expected = "W706")]
+fn member_that_has_read_8_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_400_rounds() {
+    let group = read_writers_of_one_column(8, 400, 0.0).groups.remove(0);
+    assert!(group.unread.is_empty());
+    assert!(!group.has_loss, "W706");
+}
+
+#[test]
+fn announcements_of_a_long_absence_are_read_although_most_fetches_fail() {
+    let mut model = Model::start_online(1, 2, 1);
+    model.join_group(vec![ClientId(5)], true);
+    model.run_rounds(20);
+    model.publish_rounds(2896, 0, 0);
+    model.add_group_cells(0, 20, 2896);
+    model.loss_probability = 0.7;
+    model.run_rounds(2000);
+    assert!(model.groups[0].unread.is_empty() && !model.groups[0].has_loss);
+}

@@ -11,7 +11,7 @@ use qpost_protocol::row_writers::RowChanges;
 use qpost_protocol::table::{PageGeometry, TableExtent};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use qpost_rounds::schedule::ScanForecast;
-use qpost_rounds::{Directory, Fetch, View};
+use qpost_rounds::{Directory, Fetch, View, count_ledger_admissions};
 use qpost_runtime::Entropy;
 
 use super::{CellVerdict, Reader};
@@ -37,6 +37,8 @@ pub struct LatestReading {
     first_row_count: u64,
     table: TableExtent,
     pub(super) directory_length: usize,
+    /// A bound on the admissions to which a cell in its rows can be addressed. Steady joins do not keep the directory below it.
+    addressable_count: usize,
 }
 
 /// Gives `group` the announcers of `view`, if it is the announcements. A partial `directory` has none of them.
@@ -93,6 +95,10 @@ impl Reader {
                 .map_or(format.version, |old| old.first_row_count),
             table: format.table,
             directory_length: format.directory_length as usize,
+            addressable_count: self
+                .latest_reading
+                .filter(|old| changes.is_none() && old.commit_round + 1 >= format.commit_round)
+                .map_or(format.directory_length as usize, |old| old.directory_length),
         };
         let is_repeated = |old: LatestReading| {
             latest.row_count < old.row_count || (latest.round, latest.row_count) == (old.round, old.row_count)
@@ -117,6 +123,8 @@ impl Reader {
         let directory = self.files.open_directory()?;
         let rows = self.backlog.get_first_row()..latest.row_count;
         let list_key = self.identity.seed.0.derive_secret("member list key", &self.identity.network);
+        let present_round = view.get_parameters().get_round_at(records.get_unix_millis());
+        let present_round = present_round.clamp(latest.round, latest.round + REPLY_ROUNDS + 1);
         let (mut expired_ids, rng) = (Vec::new(), &mut entropy.create_rng());
         records.update_groups(|records, id, group| {
             let scan = records.find_group_scan(id)?;
@@ -130,7 +138,8 @@ impl Reader {
             let is_checked = |id: ClientId| (latest.round + u64::from(id.0)).is_multiple_of(MEMBER_CHECK_ROUNDS);
             records.update_group_contacts(&directory, group, is_checked)?;
             let reading = Reading {
-                round: latest.round,
+                // The number of an epoch must exceed the audience of each earlier text, also if the reply is late.
+                round: if group.is_owned() { present_round } else { latest.round },
                 commit_round: latest.commit_round,
                 size: DropboxSize { lineage: view.epoch.ancestry.lineage, row_count: latest.row_count, line_count },
                 first_line,
@@ -149,6 +158,7 @@ impl Reader {
             };
             let had_recent_removal = group.has_recent_removal();
             group.handle_reading(&reading, rng);
+            records.recover_group_setting(id, group)?;
             records.requeue_expired_group_parts(id, rows.start)?;
             records.hold_group_texts(id, group, reading.round)?;
             if !matches!(group.membership, Membership::Joined | Membership::Removed) {
@@ -195,10 +205,19 @@ impl Reader {
         Ok([pending, deferred, records.find_waiting_row(sender)?].into_iter().flatten().min())
     }
 
-    /// Returns what this client knows of the cells from the owner of `group`, unless it has had no mailbox reply.
+    /// Returns what this client knows of the cells from the owner of `group`, unless it has had no mailbox reply, or has yet to
+    /// poll one of its mailboxes.
     pub fn find_owner_cells(&self, records: &Transaction, group: &Group) -> Result<Option<OwnerCells>> {
         let Some((latest, owner)) = self.latest_reading.zip(group.owner) else { return Ok(None) };
         let start = group.get_newest_start();
+        // The owner can have addressed a mailbox that was added during this client's absence.
+        let directory = self.files.open_directory()?;
+        let mailboxes = directory.list_extra_mailboxes(self.secret.get_id())?;
+        if count_ledger_admissions(&self.files, &directory)? < latest.addressable_count
+            || !mailboxes.iter().all(|admission| self.backlog.has_mailbox(admission.get_id()))
+        {
+            return Ok(None);
+        }
         let min_row = if start.lineage == self.row_writers.get_lineage() { start.row_count } else { 0 };
         Ok(Some(OwnerCells {
             reading_round: latest.round,

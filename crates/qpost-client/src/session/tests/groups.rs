@@ -1,9 +1,15 @@
 //! Groups of whole clients. Client 0 is the owner, unless a test names another.
 
-use super::mailboxes::create_mailboxes;
+use qpost_protocol::announcers::{AnnouncerTerm, Announcers};
+use qpost_protocol::parameters::COLUMN_COUNT;
+use qpost_protocol::revocation::Target;
+use qpost_protocol::table::Entry;
+
+use super::mailboxes::{add_mailboxes_with_ids, create_mailboxes};
 use super::restarts::restart_network;
 use super::servers::{sign_online_revocation, sign_reinstatement};
 use super::*;
+use crate::testing::{get_network, get_organizer_key};
 use crate::{GroupSummary, MemberChanges, Membership, Passphrase, restore_backup};
 
 fn format_names(ids: &[usize]) -> Vec<String> {
@@ -370,22 +376,321 @@ fn reinstated_client_uses_no_key_of_an_invitation_from_before_its_revocation() {
     assert_eq!(network.list_states(1), [MessageState::Queued], "S530: the removed member has the key of the text");
 }
 
+impl Network {
+    /// Stops client 1 once its text is delivered, and starts it after the end of that text's lifetime.
+    fn expire_delivered_text(&mut self, while_stopped: impl FnOnce(&mut Self)) {
+        for _ in 0..100 {
+            if self.list_states(1) != [MessageState::Delivered] {
+                self.run_rounds(0.1);
+            }
+        }
+        assert_eq!(self.list_states(1), [MessageState::Delivered]);
+        self.simulation.crash_host(self.clients[1].host);
+        while_stopped(self);
+        self.run_rounds(14.0);
+        self.simulation.restart_host(self.clients[1].host);
+        self.run_rounds(0.01);
+        self.call_client(1, Client::erase_expired_messages).unwrap();
+        assert_eq!(self.list_states(1), []);
+    }
+
+    fn has_escrow_seed(&self, index: usize) -> bool {
+        let read_groups = async |client: &Client| client.store.read(|records| records.list_groups());
+        self.call_client(index, read_groups).unwrap()[0].1.has_escrow_seed()
+    }
+}
+
 #[test]
-#[should_panic(expected = "L607")]
 fn rejected_text_is_held_although_its_lifetime_ends_before_its_writer_reads_its_removal() {
     let mut network = queue_rejected_text_with_lifetime();
-    for _ in 0..100 {
-        if network.list_states(1) != [MessageState::Delivered] {
-            network.run_rounds(0.1);
-        }
-    }
-    assert_eq!(network.list_states(1), [MessageState::Delivered]);
-    network.simulation.crash_host(network.clients[1].host);
-    network.run_rounds(14.0);
-    network.simulation.restart_host(network.clients[1].host);
-    network.run_rounds(0.01);
-    network.call_client(1, Client::erase_expired_messages).unwrap();
+    network.expire_delivered_text(|_| ());
+    assert!(!network.has_escrow_seed(1), "the device decrypts a text that has disappeared");
     network.run_rounds(12.0);
     assert_eq!(network.get_group(1).membership, Membership::Removed);
-    assert!(network.list_held_flags(1) == [true] || network.has_loss_notice(1), "L607: nobody has the text");
+    assert_eq!(network.list_held_flags(1), [true], "L607: nobody has the text");
+    assert!(!network.has_escrow_seed(1) && !network.has_loss_notice(1));
+    network.change_members(0, &[1], &[]);
+    network.run_rounds(14.0);
+    network.call_client(1, Client::erase_expired_messages).unwrap();
+    network.call_client(1, async |client| client.release_message(0).await).unwrap();
+    network.run_rounds(12.0);
+    let inbox = network.call_client(2, async |client| client.list_inbox(0).await).unwrap();
+    let message = inbox.last().unwrap();
+    assert_eq!((message.text.as_str(), message.missing_count), ("rejected", 0));
+    assert!(message.timer.unwrap().lifetime_seconds.is_some());
+}
+
+#[test]
+fn rejected_text_that_has_disappeared_does_not_return_after_the_deletion_of_its_conversation() {
+    let mut network = queue_rejected_text_with_lifetime();
+    network.expire_delivered_text(|_| ());
+    let id = network.get_group(1).id;
+    network.call_client(1, async |client| client.delete_conversation(id, u64::MAX).await).unwrap();
+    network.run_rounds(12.0);
+    assert_eq!((network.get_group(1).membership, network.list_states(1)), (Membership::Removed, vec![]));
+}
+
+/// The second writer gets its confirmation only after its removal, so it has to search for its cell.
+#[test]
+fn accepted_text_that_has_disappeared_does_not_return_at_the_removal_of_its_writer() {
+    for is_confirmed_late in [false, true] {
+        let mut network = start_group(3, &[1, 2]);
+        let id = network.get_group(0).id;
+        network.call_client(0, async |client| client.set_lifetime_seconds(id, Some(10)).await).unwrap();
+        network.run_rounds(12.0);
+        network.queue_group_text(1, "accepted");
+        let remove_writer = |network: &mut Network| {
+            network.run_rounds(8.0);
+            network.change_members(0, &[], &[1]);
+        };
+        if is_confirmed_late {
+            while network.list_states(1) == [MessageState::Queued] {
+                network.run_rounds(0.01);
+            }
+            network.simulation.crash_host(network.clients[1].host);
+            remove_writer(&mut network);
+            network.run_rounds(8.0);
+            network.simulation.restart_host(network.clients[1].host);
+            network.run_rounds(0.01);
+            network.expire_delivered_text(|_| ());
+        } else {
+            network.expire_delivered_text(remove_writer);
+        }
+        network.run_rounds(30.0);
+        assert_eq!(network.list_texts(2).last().unwrap(), "accepted");
+        assert_eq!((network.get_group(1).membership, network.list_states(1)), (Membership::Removed, vec![]));
+        assert!(!network.has_escrow_seed(1) && !network.has_loss_notice(1));
+    }
+}
+
+impl Network {
+    /// Returns the number of the entries of `writer` in the sender table that the keys of client `index` open.
+    fn count_entries(&self, index: usize, writer: usize) -> usize {
+        let read_groups = async |client: &Client| client.store.read(|records| records.list_groups());
+        let (group, servers) = (self.call_client(index, read_groups).unwrap().remove(0).1, self.servers.lock());
+        let fields = servers.rows.iter().filter_map(|row| row[COLUMN_COUNT].as_chunks().0.get(writer));
+        let entries = Vec::from_iter(fields.map(|&[tag, masked_position]| Entry { tag, masked_position }));
+        group.open_entries(ClientId(writer as u32), &entries, 0..=1000).len()
+    }
+
+    /// Makes client `index` the only announcer.
+    fn add_announcer_term(&mut self, index: usize) {
+        let mut servers = self.servers.lock();
+        let (mut terms, row_count) = (servers.epochs.last().unwrap().announcers.to_vec(), servers.rows.len() as u64);
+        let clients = vec![Target { id: ClientId(index as u32), name: format!("client{index}") }];
+        let announcers = Announcers { version: terms.len() as u64 + 1, clients };
+        let announcers = get_organizer_key().sign_value(get_network(), announcers);
+        terms.push(AnnouncerTerm { announcers, first_row: row_count, first_line: row_count });
+        servers.start_epoch();
+        servers.epochs.last_mut().unwrap().announcers = terms.into();
+        drop(servers);
+        self.run_rounds(6.0);
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, max_round_count: u64, predicate: impl Fn(&Self) -> bool) {
+        let is_met = (0..max_round_count).any(|_| {
+            self.run_rounds(1.0);
+            predicate(self)
+        });
+        assert!(is_met, "the predicate is false after {max_round_count} rounds");
+    }
+
+    /// Runs `round_count` rounds, in which the servers keep the newest `retained_row_count` rows.
+    fn run_rounds_with_expiry(&mut self, round_count: u64, retained_row_count: u64) {
+        for _ in 0..round_count {
+            self.run_rounds(1.0);
+            let mut servers = self.servers.lock();
+            servers.first_retained_row = (servers.rows.len() as u64).saturating_sub(retained_row_count);
+        }
+    }
+
+    /// Replaces the owner with one from `backup` after all rows have expired, and confirms the members. Returns its index and the group.
+    fn confirm_expired_backup(&mut self, backup: &[u8]) -> (usize, ClientId) {
+        self.simulation.crash_host(self.clients[0].host);
+        self.run_rounds_with_expiry(60, 40);
+        self.start_client(|environment| restore_backup(environment, backup, Passphrase::refuse_request).unwrap());
+        let index = self.clients.len() - 1;
+        self.wait_until(60, |network| network.get_group(index).obstacle == Some(crate::Obstacle::UnconfirmedMembers));
+        let id = self.get_group(index).id;
+        self.call_client(index, async |client| client.confirm_members(id).await).unwrap();
+        (index, id)
+    }
+}
+
+/// Member 1 is absent from before the last change until after the confirmation, and replies first. No member writes.
+#[test]
+fn restored_owner_recovers_the_lifetime_from_its_members() {
+    for last_seconds in [Some(7200), None] {
+        let mut network = Network::with_parameters(4, Parameters { retention_rounds: 40, ..create_parameters() });
+        network.create_group(0, &[1, 2]);
+        let (id, backup) = (network.get_group(0).id, network.call_client(0, Client::create_backup).unwrap());
+        for (index, seconds) in [(1, Some(3600)), (2, last_seconds)] {
+            network.call_client(0, async |client| client.set_lifetime_seconds(id, seconds).await).unwrap();
+            network.run_rounds(10.0);
+            network.simulation.crash_host(network.clients[index].host);
+        }
+        let (owner, id) = network.confirm_expired_backup(&backup);
+        let get_lifetime = |network: &Network, index| {
+            network.call_client(index, async |client| client.get_lifetime_seconds(id).await).unwrap()
+        };
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(60.0);
+        let causes = network.get_group(owner).confirmation_causes;
+        assert!(causes.len() == 1 && causes[0].starts_with("No reply has come from \"client2\","), "L531: {causes:?}");
+        assert_eq!(get_lifetime(&network, owner), None, "the owner has revived an earlier lifetime");
+        network.simulation.restart_host(network.clients[2].host);
+        network.wait_until(80, |network| network.get_group(owner).obstacle.is_none());
+        network.change_members(owner, &[3], &[]);
+        network.run_rounds(14.0);
+        network.accept_group(3);
+        assert_eq!([owner, 1, 2, 3].map(|index| get_lifetime(&network, index)), [last_seconds; 4], "S629");
+    }
+}
+
+/// The announcer stops after the first of two cells, before or after its confirmation. Client 2 joins after that has expired.
+#[test]
+fn long_announcement_is_shown_although_its_announcer_was_absent_for_several_retention_periods() {
+    for is_confirmed in [false, true] {
+        let mut network = Network::with_parameters(2, Parameters { retention_rounds: 20, ..create_parameters() });
+        network.add_announcer_term(0);
+        let text = qpost_fixtures::create_random_text(0, 6000);
+        network.queue_group_text(0, &text);
+        let get_delivery = |network: &Network| network.call_client(0, Client::list_outbox).unwrap().remove(0).delivery;
+        while get_delivery(&network).saved_part_count == 0 {
+            network.run_rounds(0.01);
+        }
+        if is_confirmed {
+            let round = network.servers.lock().rows.len() as u64;
+            network
+                .add_faults(&Vec::from_iter((round..round + 9).map(|round| (round, Fault::Refuse(Refusal::Backlog)))));
+            network.run_rounds(4.0);
+        }
+        assert_eq!((get_delivery(&network).saved_part_count, get_delivery(&network).part_count), (1, 2));
+        network.simulation.crash_host(network.clients[0].host);
+        network.run_rounds_with_expiry(60, 20);
+        network.add_client();
+        network.run_rounds_with_expiry(8, 20);
+        let row_count = network.servers.lock().rows.len() as u64;
+        network.add_faults(&Vec::from_iter((row_count..row_count + 4).map(|round| (round, Fault::DropFetches))));
+        network.simulation.restart_host(network.clients[0].host);
+        network.run_rounds(24.0);
+        assert_eq!(network.list_states(0), [MessageState::Delivered]);
+        assert!(
+            [1, 2].map(|index| network.list_texts(index) == [&text[..]]) == [true; 2],
+            "is_confirmed is {is_confirmed}"
+        );
+    }
+}
+
+/// The writer learns of its further mailboxes only from the directory, which arrives after its first mailbox reply.
+#[test]
+fn returning_writer_reads_the_mailboxes_that_were_added_meanwhile_before_it_writes() {
+    let mut added_count = 0;
+    for step in 0..8 {
+        let mut network = start_group(3, &[1, 2]);
+        network.queue_group_text(1, "first");
+        network.run_rounds(8.0 + f64::from(step));
+        network.simulation.crash_host(network.clients[1].host);
+        add_mailboxes_with_ids(&network, 3..=5);
+        network.run_rounds(4.0);
+        network.change_members(0, &[], &[2]);
+        network.wait_until(12, |network| !network.get_group(0).is_removal_pending);
+        added_count += (3..=5).map(|mailbox| network.servers.lock().list_cell_rounds(0, mailbox).len()).sum::<usize>();
+        network.servers.lock().page_delay = create_parameters().get_round_duration().mul_f64(0.4 * f64::from(step));
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(0.01);
+        network.queue_group_text(1, "secret");
+        network.run_rounds(30.0);
+        assert_eq!(network.list_texts(0), ["first", "secret"]);
+        assert_eq!(network.count_entries(2, 1), 1, "S707: the removed member has the key, and step is {step}");
+    }
+    assert!(added_count > 0);
+}
+
+/// The owner's client is paused between a fetch and its reply.
+#[test]
+fn addition_after_a_late_reply_to_the_owner_is_not_in_the_audience_of_an_earlier_text() {
+    for step in 0..12 {
+        let mut network = start_group(3, &[1]);
+        network.run_rounds(f64::from(step) / 12.0);
+        network.simulation.pause_host(network.clients[0].host);
+        network.run_rounds(1.9);
+        network.queue_group_text(1, "earlier");
+        network.simulation.crash_host(network.clients[1].host);
+        network.change_members(0, &[2], &[]);
+        network.simulation.resume_host(network.clients[0].host);
+        network.run_rounds(12.0);
+        network.accept_group(2);
+        network.simulation.restart_host(network.clients[1].host);
+        network.run_rounds(16.0);
+        assert_eq!([0, 2].map(|index| network.list_texts(index).len()), [1, 0], "S708: step is {step}");
+    }
+}
+
+#[test]
+fn member_that_accepts_after_the_expiry_of_earlier_texts_withholds_no_new_one() {
+    let mut network = Network::with_parameters(2, Parameters { retention_rounds: 40, ..create_parameters() });
+    network
+        .call_client(0, async |client| {
+            client.create_group("desk", MemberChanges { add: format_names(&[1]), ..Default::default() }).await
+        })
+        .unwrap();
+    network.queue_group_text(0, "expired");
+    network.run_rounds_with_expiry(50, 40);
+    network.accept_group(1);
+    ["first", "second"].into_iter().for_each(|text| _ = network.queue_group_text(0, text));
+    network.run_rounds_with_expiry(20, 40);
+    let inbox = network.call_client(1, async |client| client.list_inbox(0).await).unwrap();
+    let texts = Vec::from_iter(inbox.iter().map(|message| (message.text.as_str(), message.missing_count)));
+    assert_eq!(texts, [("first", 1), ("second", 0)]);
+}
+
+#[test]
+fn members_whose_polls_fail_until_after_the_removal_of_a_writer_read_its_delivered_text() {
+    let mut network = start_group(3, &[1, 2]);
+    let round = network.servers.lock().rows.len() as u64;
+    network.queue_group_text(1, "text");
+    network.add_faults(&Vec::from_iter((round + 1..round + 30).map(|round| (round, Fault::DropPollReplies))));
+    network.wait_until(8, |network| network.list_states(1) == [MessageState::Delivered]);
+    network.change_members(0, &[], &[1]);
+    network.run_rounds(16.0);
+    assert!(network.list_texts(2).is_empty() && !network.get_group(0).is_removal_pending);
+    network.run_rounds(30.0);
+    assert_eq!([0, 2].map(|index| network.list_texts(index)), [["text"]; 2]);
+}
+
+#[test]
+fn deletion_of_a_saved_group_text_does_not_promise_its_arrival() {
+    let mut network = start_group(2, &[1]);
+    let id = network.queue_group_text(1, "text");
+    while network.list_states(1) == [MessageState::Queued] {
+        network.run_rounds(0.01);
+    }
+    let delete_text = async |client: &Client| client.delete_message(crate::MessageReference::Outbox(id)).await;
+    let message = network.call_client(1, delete_text).unwrap().messages.remove(0);
+    assert_eq!((message.state, message.outcome), (MessageState::Saved, crate::DeletionOutcome::MayArrive), "W709");
+}
+
+/// The first confirmation after a start makes an announcer repeat its cell.
+#[test]
+fn announcement_that_was_published_before_the_dismissal_of_its_absent_announcer_is_delivered() {
+    let mut network = Network::new(2);
+    network.run_rounds(20.0);
+    network.add_announcer_term(0);
+    network.queue_group_text(0, "text");
+    while network.list_states(0) == [MessageState::Queued] {
+        network.run_rounds(0.01);
+    }
+    network.simulation.crash_host(network.clients[0].host);
+    network.run_rounds(8.0);
+    network.add_announcer_term(1);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(30.0);
+    assert_eq!(network.list_texts(1), ["text"]);
+    assert_eq!(
+        (network.list_states(0), network.list_held_flags(0)),
+        (vec![MessageState::Delivered], vec![false]),
+        "W705"
+    );
 }

@@ -52,9 +52,13 @@ fn four_mailboxes_are_one_contact_that_sends_four_cells_per_round_in_order() {
 
 /// Admits mailboxes 2 to 4 of client 1, as the organizer's order does.
 pub(super) fn add_mailboxes(network: &Network) {
+    add_mailboxes_with_ids(network, 2..=4);
+}
+
+pub(super) fn add_mailboxes_with_ids(network: &Network, ids: std::ops::RangeInclusive<u32>) {
     let (directory, key) = (&mut network.servers.lock().directory, crate::testing::get_organizer_key());
     let keys = key.sign_value(get_network(), derive_mailbox_keys(&directory[1]));
-    for id in (2..=4).map(ClientId) {
+    for id in ids.map(ClientId) {
         let grant = Grant { id, invitation_key: get_network(), ..directory[1].grant.value.clone() };
         directory.push(ClientAdmission { grant: key.sign_value(get_network(), grant), keys: keys.clone() });
     }

@@ -1,6 +1,7 @@
 //! The stored groups. Each is a conversation under a local identifier that no client has, so it has a timeline, a draft, an
 //! outbox and an erasable key like a contact's.
 
+mod escrow;
 mod notices;
 mod receiving;
 mod sending;
@@ -149,7 +150,7 @@ impl Transaction<'_> {
     ) -> Result<T> {
         let mut group = self.get_group(id)?;
         let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
-        let had_expired_key = group.has_expired_last_key();
+        let (had_expired_key, had_escrow_seed) = (group.has_expired_last_key(), group.has_escrow_seed());
         let output = function(self, &mut group)?;
         match (had_expired_key, group.has_expired_last_key()) {
             (false, true) => self.insert(KEY_EXPIRY_TIMES, get_group_key(id), &{ self.unix_millis })?,
@@ -165,7 +166,7 @@ impl Transaction<'_> {
         if old_bytes != Zeroizing::new(encode(&group)) {
             self.store_group(id, &group)?;
         }
-        if has_dropped_key {
+        if has_dropped_key || (had_escrow_seed && !group.has_escrow_seed()) {
             self.erase_group_states()?;
             let owner = group.owner.filter(|_| group.membership == Membership::Left);
             owner.map_or(Ok(()), |owner| self.erase_snapshot_keys(owner))?;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use qpost_messaging::SubmittedPayload;
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
-use qpost_messaging::groups::{ANNOUNCEMENTS_NAME, Group, Membership, Notice, Snapshot};
+use qpost_messaging::groups::{
+    ANNOUNCEMENTS_NAME, ChangeError, ConfirmationCause, Group, Membership, Notice, Snapshot,
+};
 use qpost_messaging::messages::Payload;
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_protocol::{ClientId, SubmissionId};
@@ -70,16 +72,37 @@ impl Transaction<'_> {
     pub(in crate::store) fn record_notice(&mut self, sender: ClientId, bytes: &[u8], row: u64) -> Result<()> {
         match Notice::from_bytes(bytes) {
             Some(Notice::Snapshot(snapshot)) => self.record_snapshot(sender, snapshot, row),
-            Some(Notice::Reply { id, epoch, reply, invitation_round, earlier_list }) => {
-                self.handle_group_event(|group| {
+            Some(Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting }) => {
+                self.update_groups(|records, local_id, group| {
                     if group.id == id {
+                        let own_setting = records.get_timer_setting(local_id)?;
                         group.handle_reply(sender, (epoch, invitation_round), reply);
                         earlier_list.iter().for_each(|list| group.handle_earlier_list(sender, list));
+                        setting
+                            .into_iter()
+                            .for_each(|setting| group.handle_reply_setting(sender, setting, own_setting));
                     }
+                    Ok(())
                 })
             }
             None => Ok(()),
         }
+    }
+
+    /// Adopts the setting that the members of `group`, which has `id`, have returned to this restored owner.
+    pub fn recover_group_setting(&mut self, id: ClientId, group: &mut Group) -> Result<()> {
+        let setting = group.poll_recovered_setting(self.get_timer_setting(id)?);
+        setting.map_or(Ok(()), |setting| self.recover_timer_setting(id, setting))
+    }
+
+    /// Lets this restored owner continue group `id`, and sets a lifetime that a member has reported without a tag.
+    pub fn confirm_group_members(&mut self, id: ClientId) -> Result<Result<(), ChangeError>> {
+        for cause in self.get_group(id)?.list_confirmation_causes() {
+            if let ConfirmationCause::ReportedLifetime { lifetime_seconds, .. } = cause {
+                self.change_timer_setting(id, lifetime_seconds)?;
+            }
+        }
+        self.update_group(id, |_, group| Ok(group.confirm_members()))
     }
 
     fn record_snapshot(&mut self, owner: ClientId, snapshot: Snapshot, row: u64) -> Result<()> {
@@ -192,7 +215,10 @@ impl Transaction<'_> {
         {
             return Ok(None);
         }
-        let notice = self.update_group(id, |_, group| Ok(group.poll_reply(submission)))?;
+        let notice = self.update_group(id, |records, group| {
+            group.record_untagged_setting(records.get_timer_setting(id)?);
+            Ok(group.poll_reply(submission))
+        })?;
         self.encrypt_notice(secret, peer.contact, submission, notice).map(Some)
     }
 
@@ -227,11 +253,8 @@ impl Transaction<'_> {
                 Ok(may_send.then(|| group.poll_snapshot(recipient, submission)))
             })?;
             if let Some((contact, mut notice)) = contact.zip(notice) {
-                // A removed client learns nothing of the group's present.
-                if let Notice::Snapshot(snapshot) = &mut notice
-                    && !snapshot.members.is_empty()
-                {
-                    snapshot.timer = self.get_timer_setting(id)?;
+                if let Notice::Snapshot(snapshot) = &mut notice {
+                    self.get_group(id)?.add_setting(snapshot, self.get_timer_setting(id)?);
                 }
                 return self.encrypt_notice(secret, contact, submission, notice).map(Some);
             }

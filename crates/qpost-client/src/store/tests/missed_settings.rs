@@ -209,14 +209,20 @@ fn missed_lifetime_of_a_group_text_that_has_been_shown_starts_without_another_sh
     }
 }
 
-/// Only the members have the setting of the owner's original.
+/// A member can choose the setting of its text. Only its reply has one with the owner's tag.
 #[test]
-#[should_panic(expected = "S629")]
-fn restored_owner_recovers_the_lifetime_from_its_members() {
-    let (parties, group) = create_group_members();
-    let setting = parties[2].change_setting_offline(group.id, Some(60), [2, 0]);
-    parties[1].update(|records| records.recover_timer_setting(group.id, setting));
-    parties[0].update(|records| records.record_restore(Default::default()));
-    send_group_text(&parties, (&group, 1), 10, None);
-    assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), Some(60), "S629: the lifetime is lost");
+fn owner_adopts_no_lifetime_from_the_text_of_a_member_whether_or_not_it_is_restored() {
+    for restore_minute in [None, Some(-5), Some(0)] {
+        let (parties, group) = create_group_members();
+        let setting = parties[2].change_setting_offline(group.id, Some(60), [2, 0]);
+        parties[1].update(|records| records.recover_timer_setting(group.id, setting));
+        parties[0].record_round_times();
+        parties[0].update(|records| {
+            let Some(minute) = restore_minute else { return Ok(()) };
+            records.record_restore(Default::default())?;
+            records.record_sending_round(100_u64.saturating_add_signed(minute))
+        });
+        send_group_text(&parties, (&group, 1), 10, None);
+        assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), None, "S629: {restore_minute:?}");
+    }
 }

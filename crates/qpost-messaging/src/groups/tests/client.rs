@@ -21,6 +21,8 @@ struct Stream {
     unread_lines: BTreeSet<u64>,
     /// The submission round of each unread cell, by row.
     unread_cells: BTreeMap<u64, Round>,
+    /// Whether a line or a cell has expired unread. Only then may a timeout end the wait for a predecessor.
+    has_expiry: bool,
 }
 
 impl Stream {
@@ -69,6 +71,8 @@ pub struct Client {
     pub lists: BTreeMap<u64, BTreeSet<ClientId>>,
     /// The number of its reinstatements that its group knows of.
     reinstatement_count: usize,
+    /// The first row after the latest of those, or `u64::MAX` until the next mailbox reply.
+    reinstatement_row: u64,
     /// The keys that it has had.
     pub keys: BTreeSet<[u8; 32]>,
     pub blocked_ids: BTreeSet<ClientId>,
@@ -101,6 +105,7 @@ impl Client {
             expired_indices: BTreeSet::new(),
             lists: BTreeMap::new(),
             reinstatement_count: 0,
+            reinstatement_row: 0,
             keys: BTreeSet::new(),
             blocked_ids: BTreeSet::new(),
             streams: BTreeMap::new(),
@@ -112,9 +117,10 @@ impl Client {
         }
     }
 
-    pub fn restore_backup(&self, rng: &mut Rng) -> Self {
+    pub fn restore_backup(&self, round: Round, rng: &mut Rng) -> Self {
         let mut client = Self { run_tag: rng.random(), reading: None, ..self.clone() };
         client.conversation.outgoing.handle_restore();
+        client.conversation.outgoing.skip_group_ids(round * 60_000);
         client.group.iter_mut().for_each(Group::handle_restore);
         client
     }
@@ -130,7 +136,7 @@ impl Client {
         let Some(group) = self.group.as_mut().filter(is_writable) else { return false };
         let (unix_millis, outgoing) = (network.round * 60_000, &mut self.conversation.outgoing);
         let padding = qpost_fixtures::create_random_text(index, if index % 5 == 4 { 5000 } else { 1 });
-        let id = outgoing.allocate_id(unix_millis, self.run_tag);
+        let id = outgoing.allocate_group_id(unix_millis, self.run_tag);
         group.record_audience(id, unix_millis);
         let sealed = seal_text(group, id, &format!("{index} {padding}"), rng);
         outgoing.handle_new_message(id, index as u64, unix_millis, &sealed);
@@ -188,6 +194,7 @@ impl Client {
         let reinstatement_count = network.reinstated_ids.iter().filter(|&&other| other == self.id).count();
         if std::mem::replace(&mut self.reinstatement_count, reinstatement_count) < reinstatement_count {
             self.group.iter_mut().for_each(Group::handle_own_revocation);
+            self.reinstatement_row = u64::MAX;
         }
         self.hold_texts(network.round);
         let cells =
@@ -253,6 +260,7 @@ impl Client {
     pub fn read_mailbox(&mut self, network: &Network, rng: &mut Rng) {
         network.rollbacks[self.size.lineage as usize..].iter().for_each(|&size| self.handle_rollback(size));
         let (size, first_line) = (network.get_size(), network.get_first_line());
+        self.reinstatement_row = self.reinstatement_row.min(size.row_count);
         for round in self.unresolved_rounds.clone() {
             let id = SubmissionId { round, client: self.id };
             let outcome = match network.rows.iter().any(|(other, _)| *other == id) {
@@ -350,8 +358,8 @@ impl Client {
                 }
                 (Notice::Snapshot(snapshot), group) => {
                     *group = Group::from_snapshot(self.id, OWNER, snapshot);
-                    if let Some((group, last_row)) = group.as_mut().zip(self.undecrypted_row.filter(|&last| last > row))
-                    {
+                    let last_row = self.undecrypted_row.max(Some(self.reinstatement_row));
+                    if let Some((group, last_row)) = group.as_mut().zip(last_row.filter(|&last| last > row)) {
                         group.handle_undecrypted_cell(OWNER, last_row);
                     }
                 }
@@ -379,7 +387,7 @@ impl Client {
             let cells = stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true);
             let line_rows = lines.map(|line| network.commits[line as usize].rows.clone());
             for Range { start, end } in line_rows.chain(cells.map(|(row, _)| row..row + 1)) {
-                has_expiry = true;
+                (has_expiry, stream.has_expiry) = (true, true);
                 for (_, cell) in network.rows[start as usize..end as usize].iter().filter(|(id, _)| id.client == writer)
                 {
                     if let Cell::Group { texts, .. } = cell {
@@ -423,8 +431,8 @@ impl Client {
             let get_row = |&line: &u64| network.commits.get(line as usize).map_or(0, |Commit { rows, .. }| rows.start);
             let lowest_pending_row =
                 stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
-            let watermark =
-                Watermark { round, retention_rounds: u64::MAX, lowest_pending_row, lowest_scheduled_row: None };
+            let retention_rounds = if stream.has_expiry { network.retention_rounds } else { u64::MAX };
+            let watermark = Watermark { round, retention_rounds, lowest_pending_row, lowest_scheduled_row: None };
             let watermark = Some(group.adjust_watermark(writer, watermark));
             stream.incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(writer));
             let (messages, actions) = stream.incoming.poll_group_messages(watermark);

@@ -11,8 +11,10 @@ use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_simulation::{fuzz_parser, fuzz_values};
 use rand::SeedableRng;
 
+use super::escrow::EscrowKey;
+use super::exclusions::MAX_EXCLUSIONS;
 use super::notice::RecipientState;
-use super::owner::{MAX_EXCLUSIONS, MIN_SNAPSHOT_EPOCHS, RESERVED_EPOCHS};
+use super::owner::{MAX_ADDITION_TIMES, MIN_SNAPSHOT_EPOCHS, RESERVED_EPOCHS};
 use super::*;
 use crate::messages::{
     CompressedContent, Conversation, Incoming, MAX_NOTICE_BYTES, MessageId, Outgoing, SealedMessage,
@@ -155,6 +157,10 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
             confirmed_epoch: 1 << 27,
             list_tag: [u8::MAX; 16],
             omission: Some((ClientId(60_000), Omission { epoch: 1 << 27, unix_millis: 1 << 41 })),
+            escrow_key: Some(EscrowKey::Public([u8::MAX; 32])),
+            omitted_exclusions: [1 << 27; 2],
+            setting_tag: [u8::MAX; 16],
+            addition_times: vec![(1 << 27, 1 << 41); MAX_ADDITION_TIMES],
         };
         assert!(qpost_protocol::codec::encode(&(Notice::Snapshot(largest), state)).len() <= MAX_NOTICE_BYTES);
         let bytes = group.poll_snapshot(ClientId(60_001), SUBMISSION).into_bytes();
@@ -197,7 +203,8 @@ fn writer_that_is_added_again_before_it_learns_of_its_removal_holds_only_the_rej
     conversation.outgoing.poll_group_payload(SUBMISSION, &BTreeMap::new());
     conversation.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 45 });
     send_text(&mut writer, &mut conversation, 5, 50).unwrap();
-    assert_eq!((writer.list_held_texts(&conversation.outgoing, 6), writer.list_key_numbers()), (vec![3], vec![1, 4]));
+    let held_ids = list_held_texts_after_search(&mut writer, &mut conversation, 6);
+    assert_eq!((held_ids, writer.list_key_numbers()), (vec![3], vec![1, 4]));
 }
 
 /// Returns the held texts of a writer that has missed `removal_count` removals, and returns after their epochs have expired. Text 2
@@ -231,7 +238,15 @@ fn list_held_texts_after_absence(removal_count: u64, is_added_again: bool) -> Ve
         deliver_reply(&mut writer, &mut owner);
     }
     deliver_snapshots(&mut owner).into_iter().for_each(|snapshot| writer.handle_snapshot(snapshot, 5000));
-    writer.list_held_texts(&conversation.outgoing, 5 << 20)
+    list_held_texts_after_search(&mut writer, &mut conversation, 5 << 20)
+}
+
+/// Returns the held texts of `writer` in `round`, after a search for its own cells that finds no further one.
+fn list_held_texts_after_search(writer: &mut Group, conversation: &mut Conversation, round: Round) -> Vec<u64> {
+    writer.update_audiences(&mut conversation.outgoing);
+    writer.poll_own_lines(&create_reading(round));
+    writer.finish_cell_search(&create_reading(round));
+    writer.list_held_texts(&conversation.outgoing, round)
 }
 
 fn deliver_reply(member: &mut Group, owner: &mut Group) {

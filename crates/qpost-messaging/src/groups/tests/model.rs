@@ -10,6 +10,7 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use rand::RngExt;
 
+use super::super::confirmation::ReplyWait;
 use super::client::{Client, OWNER};
 use super::*;
 use crate::{MessageState, REMOVED_RULE, Rule};
@@ -21,6 +22,7 @@ const CLIENT_COUNT: u32 = 5;
 const FAULTY_ROUNDS: Round = 170;
 const TOTAL_ROUNDS: Round = 260;
 const DELETION_RATE: f64 = 0.4;
+const PAIRED_SEED_FLAG: u64 = 1 << 63;
 
 pub enum Cell {
     Notice {
@@ -161,6 +163,8 @@ struct Model {
     confirmed_epochs: BTreeSet<u64>,
     /// The round of each closing at which the owner had no other member, or had yet to read its original's snapshots.
     immediate_closing_rounds: Vec<Round>,
+    /// The texts that an owner has held at its closing, because the replies to its confirmation have timed out.
+    unverified_texts: BTreeSet<usize>,
     /// The clients that have been removed, restored, revoked, read-only or absent for the retention, or whose owner has. Two other
     /// clients have no excuse toward each other.
     disrupted_ids: BTreeSet<ClientId>,
@@ -210,6 +214,7 @@ impl Model {
             silent_ids: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
             immediate_closing_rounds: Vec::new(),
+            unverified_texts: BTreeSet::new(),
             disrupted_ids: BTreeSet::new(),
             restore_rounds: BTreeMap::new(),
             epochs: BTreeMap::new(),
@@ -342,15 +347,20 @@ impl Model {
 
     fn restore_client(&mut self, id: ClientId) {
         let Some(backup) = &self.backups[id.0 as usize] else { return };
-        self.clients[id.0 as usize] = backup.restore_backup(&mut self.rng);
+        self.clients[id.0 as usize] = backup.restore_backup(self.network.round, &mut self.rng);
         self.restore_rounds.insert(id, self.network.round);
         self.disrupted_ids.extend(iter_ids().filter(|&other| other == id || id == OWNER));
         self.log_event(format!("restore {id}"));
         let client = &self.clients[id.0 as usize];
         let queued_texts = client.outbox.iter().filter(|(_, (_, state))| *state == MessageState::Queued);
         self.backup_texts.extend(queued_texts.map(|(&index, _)| index));
-        if id != OWNER && client.group.as_ref().is_some_and(|group| group.membership == Membership::Left) {
-            self.record_removal(id, "the backup precedes the return of");
+        // Only a restored owner lists a membership again that a backup has left, and that a later one has replaced.
+        let left_group = client.group.as_ref().filter(|group| id != OWNER && group.membership == Membership::Left);
+        let mut members = self.clients[0].group.iter().flat_map(|group| &group.members);
+        let is_listed =
+            |group: &Group| members.any(|member| member.id == id && member.first_epoch <= group.newest_epoch);
+        if self.restore_rounds.contains_key(&OWNER) && left_group.is_some_and(is_listed) {
+            self.record_removal(id, "the backup has left the listed membership of");
         }
         for blocked_id in self.clients[id.0 as usize].blocked_ids.clone() {
             self.record_removal(blocked_id, "the backup blocks");
@@ -492,7 +502,15 @@ impl Model {
 
     fn read_replies(&mut self, id: ClientId, has_faults: bool) {
         let (client, network, rng) = (&mut self.clients[id.0 as usize], &self.network, &mut self.rng);
+        let is_closing_unverified = client.group.as_ref().is_some_and(|group| {
+            group.is_owned() && group.membership == Membership::Left && group.is_awaiting_replies()
+        });
         client.read_mailbox(network, rng);
+        let ownership = client.group.as_ref().and_then(|group| group.ownership.as_ref());
+        if is_closing_unverified && ownership.is_some_and(|ownership| ownership.reply_wait == ReplyWait::TimedOut) {
+            let held_now = client.held_indices.iter().filter(|&(_, &round)| round >= network.round);
+            self.unverified_texts.extend(held_now.map(|(&index, _)| index));
+        }
         let is_stopped = client.group.as_ref().is_some_and(|group| !group.may_send_texts());
         for (&index, _) in client.outbox.iter().filter(|(_, (_, state))| is_stopped && *state == MessageState::Queued) {
             self.texts[index].is_stopped |= !self.texts[index].is_sent;
@@ -560,6 +578,9 @@ impl Model {
                     self.texts.iter_mut().for_each(|text| _ = text.reader_ids.remove(&id));
                 }
             }
+        } else if obstacle == Some(Obstacle::UnconfirmedMembers) && !is_restored && self.rng.random_bool(rate) {
+            self.log_event("continue without the missing replies".into());
+            self.get_owner_group().confirm_members().unwrap();
         } else if obstacle.is_none() {
             // A restored owner may not know that its original has begun to add a client.
             let newest = self.clients.iter().flat_map(|client| &client.group).map(|group| group.newest_epoch).max();
@@ -651,12 +672,8 @@ impl Model {
             _ => None,
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
-        // A restart can cause a resend that follows the reader's own removal. A restored owner can read an exclusion of its original
-        // that has never reached the writer.
-        let is_restored_owner =
-            client.group.as_ref().is_some_and(Group::is_owned) && self.restore_rounds.contains_key(&OWNER);
-        let is_excluded =
-            client.excluded_indices.contains(&index) && (!self.network.rollbacks.is_empty() || is_restored_owner);
+        // A restart can cause a resend that follows the reader's own removal.
+        let is_excluded = client.excluded_indices.contains(&index) && !self.network.rollbacks.is_empty();
         // A restored writer can lack a text that it had to resend.
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
             || keys.contains(&false)
@@ -742,6 +759,7 @@ impl Model {
             || self.departures.iter().any(|&(other, id)| id == writer && (epoch..=round).contains(&other))
             || self.confirmed_epochs.iter().any(|number| (epoch + 1..=round).contains(number))
             || is_closed_at_once
+            || self.unverified_texts.contains(&index)
             // The real client holds each unsaved text of a backup.
             || self.backup_texts.contains(&index)
     }
@@ -821,7 +839,11 @@ fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletio
     if !model.violations.is_empty() && removed_rule.is_none() {
         println!("seed {seed}: {:?}\n{}", model.violations, model.describe_run());
     }
-    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing");
+    if !model.texts.iter().any(|text| text.is_sent) {
+        // Its events have stopped every writer, so it has checked little. The other seed of its pair must send a text.
+        assert!(seed < PAIRED_SEED_FLAG, "seed {seed} has sent nothing");
+        model.violations.extend(list_violations_with_deletions(seed | PAIRED_SEED_FLAG, removed_rule, deletion_rate));
+    }
     model.violations
 }
 
@@ -843,7 +865,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
         70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
-        205332, 206726, 207317,
+        205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -874,8 +896,8 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::WaitForOwnerCells, Invariant::Secrecy, 12),
         (Rule::WaitAfterUndecryptedCell, Invariant::Secrecy, 8),
         (Rule::WaitForRevokedMember, Invariant::Secrecy, 2),
-        (Rule::StopAtEpochEnd, Invariant::Secrecy, 25),
-        (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 76),
+        (Rule::StopAtEpochEnd, Invariant::Secrecy, 39),
+        (Rule::AwaitOwnSnapshots, Invariant::Secrecy, 12),
         (Rule::ResendSnapshotAfterRollback, Invariant::Secrecy, 4),
         (Rule::ScanFromEpochStart, Invariant::NoLoss, 3),
         (Rule::RejectRemovedWriter, Invariant::RemovedWriterIsSilent, 7),
@@ -886,12 +908,12 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::ReportOmittedText, Invariant::NoLoss, 331),
         (Rule::BindDepartureToEpoch, Invariant::NoFalseRemoval, 16),
         (Rule::ReopenRemovalAfterRollback, Invariant::Secrecy, 930),
-        (Rule::StopAtExpiredStart, Invariant::Secrecy, 42),
+        (Rule::StopAtExpiredStart, Invariant::Secrecy, 39),
         (Rule::WaitAfterRevocation, Invariant::Secrecy, 29),
-        (Rule::HoldAfterConfirmation, Invariant::Secrecy, 1273),
+        (Rule::HoldAfterConfirmation, Invariant::Secrecy, 59),
         (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 4234),
         (Rule::ResendAfterRollback, Invariant::NoLoss, 15),
-        (Rule::ReportLoss, Invariant::NoLoss, 183),
+        (Rule::ReportLoss, Invariant::NoLoss, 67),
         (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 29),
         (Rule::AwaitEarlierMembership, Invariant::Order, 30),
         (Rule::OmitGapOfNewcomer, Invariant::NoFalseGap, 2),

@@ -1,6 +1,7 @@
 //! Directed tests of the audiences, the keys, the removals and the notices of loss.
 
 use super::*;
+use crate::messages::TimerSetting;
 
 const MEMBER: ClientId = ClientId(1);
 const OTHER: ClientId = ClientId(2);
@@ -28,7 +29,9 @@ fn new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition
         send_text(&mut writer, &mut conversation, round, 70).unwrap();
         writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
         writer.update_audiences(&mut conversation.outgoing);
-        let permit = poll_permit(&mut writer, &conversation, 8).expect("W305: no cell follows the addition");
+        let permit = poll_permit(&mut writer, &conversation, 8);
+        assert_eq!(permit.is_some(), is_told, "W305, S609: a cell follows the addition");
+        let Some(permit) = permit else { continue };
         assert_eq!(permit.key.expose_bytes(), get_key(&owner, 2));
         let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
         let notices = [(); 2].map(|()| {
@@ -498,12 +501,51 @@ fn restored_owner_writes_only_after_a_reply_has_restored_a_removal() {
 fn writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member() {
     let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
     (11..100).for_each(|round| apply_reading(&mut owner, round));
+    owner.confirm_members().unwrap();
+    apply_reading(&mut owner, 100);
     apply_snapshots(&mut owner, &mut members);
     assert!(can_send_text(&owner, 100) && !can_send_text(&members[0], 100), "L531");
     deliver_reply(&mut members[0], &mut owner);
     apply_reading(&mut owner, 101);
     apply_snapshots(&mut owner, &mut members);
     assert!(can_send_text(&members[0], 102) && list_member_ids(&owner) == [0, 1]);
+}
+
+/// The removed member claims that it has had no notice, and the other one returns late.
+#[test]
+fn restored_owner_uses_no_key_until_each_member_has_replied_or_its_user_has_decided() {
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    owner.handle_reply(OTHER, (10, 0), Reply::Joined);
+    // An early confirmation does not end the wait.
+    owner.confirm_members().unwrap();
+    for round in 11..1000 {
+        apply_reading(&mut owner, round);
+        deliver_snapshots(&mut owner);
+        assert!(!can_send_text(&owner, round), "L531: round {round}");
+        assert_eq!(owner.find_obstacle(&Default::default()) == Some(Obstacle::UnconfirmedMembers), round >= 96);
+    }
+    assert_eq!(owner.list_confirmation_causes(), [ConfirmationCause::MissingReply(MEMBER)]);
+    deliver_reply(&mut members[0], &mut owner);
+    apply_reading(&mut owner, 1000);
+    deliver_snapshots(&mut owner);
+    assert!(can_send_text(&owner, 1001) && list_member_ids(&owner) == [0, 1]);
+}
+
+#[test]
+fn invitation_that_a_backup_has_yet_to_repeat_undoes_no_later_removal() {
+    let (mut original, member) = create_lagging_member(&mut Rng::seed_from_u64(44));
+    original.request_changes(&[Change::Add { id: OTHER, is_writer: true }], 0).unwrap();
+    let (mut restored, mut members) = (original.clone(), [member]);
+    apply_change(&mut original, Change::Remove(OTHER), 3);
+    apply_snapshots(&mut original, &mut members);
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 9);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 10);
+    apply_snapshots(&mut restored, &mut members);
+    deliver_reply(&mut members[0], &mut restored);
+    assert_eq!(list_member_ids(&restored), [0, 1], "S701");
 }
 
 #[test]
@@ -541,13 +583,24 @@ fn addition_that_a_backup_has_queued_undoes_no_later_removal() {
 }
 
 #[test]
-fn owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag() {
+fn owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag_once_its_user_has_confirmed_that() {
     let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Remove(OTHER)]);
     owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
     member.member_lists[0].tag = [0; 16];
     member.member_lists[0].members.push(Member { id: ClientId(9), is_writer: true, first_epoch: 1 });
     deliver_reply(&mut member, &mut owner);
-    assert_eq!((list_member_ids(&owner), owner.find_snapshot_recipient()), (vec![0, 1], None), "L531");
+    owner.handle_reply(OTHER, (10, 0), Reply::Joined);
+    apply_reading(&mut owner, 11);
+    assert!(owner.find_snapshot_recipient().is_none() && !can_send_text(&owner, 11), "L531");
+    let removal = ConfirmationCause::ReportedRemoval { sender: MEMBER, id: OTHER };
+    let addition = ConfirmationCause::ReportedAddition { sender: MEMBER, id: ClientId(9) };
+    assert_eq!(owner.list_confirmation_causes(), [removal, addition]);
+    owner.confirm_members().unwrap();
+    assert_eq!(list_member_ids(&owner), [0, 1], "L531");
+    assert_eq!(owner.find_snapshot_recipient(), Some((ClientId(9), true)), "W702");
+    apply_reading(&mut owner, 12);
+    deliver_snapshots(&mut owner);
+    assert!(can_send_text(&owner, 13));
 }
 
 #[test]
@@ -575,7 +628,7 @@ fn snapshot_that_omits_the_key_of_an_exclusion_still_states_that() {
     }
     writer.handle_snapshot(take_snapshot(&mut owner, MEMBER), 400);
     assert!(!writer.has_key(3), "the snapshot has room for all keys");
-    assert_eq!(writer.list_held_texts(&conversation.outgoing, 40), [3], "L601");
+    assert_eq!(list_held_texts_after_search(&mut writer, &mut conversation, 40), [3], "L601");
 }
 
 #[test]
@@ -651,9 +704,7 @@ fn directed_tests_fail_without_their_rules() {
     REMOVED_RULE.set(None);
 }
 
-/// The owner forgets the first exclusion at the original's reply.
 #[test]
-#[should_panic(expected = "W606")]
 fn writer_that_is_restored_from_before_two_exclusions_holds_its_rejected_text() {
     let (mut owner, mut original) = create_lagging_member(&mut Rng::seed_from_u64(40));
     let mut conversation = Conversation::default();
@@ -662,14 +713,64 @@ fn writer_that_is_restored_from_before_two_exclusions_holds_its_rejected_text() 
     let changes = [Change::Remove(MEMBER), Change::Add { id: MEMBER, is_writer: true }].repeat(2);
     (3..).zip(changes).for_each(|(round, change)| apply_change(&mut owner, change, round));
     original.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 70);
-    assert_eq!(original.list_held_texts(&conversation.outgoing, 7), [3]);
+    assert_eq!(list_held_texts_after_search(&mut original, &mut conversation.clone(), 7), [3]);
     deliver_reply(&mut original, &mut owner);
     restored.handle_snapshot(take_snapshot(&mut owner, MEMBER), 80);
-    assert_eq!(restored.list_held_texts(&conversation.outgoing, 8), [3], "W606");
+    assert_eq!(list_held_texts_after_search(&mut restored, &mut conversation, 8), [3], "W606");
+}
+
+/// The second text follows the first exclusion since the backup. The first one is held too only if the snapshot omits that exclusion.
+#[test]
+fn writer_that_is_restored_from_before_any_of_nine_exclusions_holds_its_rejected_text() {
+    let changes = [Change::Remove(MEMBER), Change::Add { id: MEMBER, is_writer: true }];
+    for (backup_count, reply_count) in (0..9).flat_map(|count| [0, 4, 9].map(|reply_count| (count, reply_count))) {
+        let (mut owner, mut original) = create_lagging_member(&mut Rng::seed_from_u64(42));
+        let (mut conversation, mut restored) = (Conversation::default(), original.clone());
+        for count in 0..9 {
+            let round = 3 + 2 * count;
+            if count == backup_count {
+                restored = original.clone();
+                send_text(&mut restored, &mut conversation, round - 1, 10 * round).unwrap();
+                send_text(&mut restored, &mut conversation, round, 10 * round + 1).unwrap();
+            }
+            (round..).zip(changes).for_each(|(round, change)| apply_change(&mut owner, change, round));
+            original.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+            if count + 1 == reply_count {
+                deliver_reply(&mut original, &mut owner);
+            }
+        }
+        restored.handle_snapshot(take_snapshot(&mut owner, MEMBER), 300);
+        let first_count = reply_count.saturating_sub(1).min(5);
+        let is_stated = [first_count, first_count + 1, 7, 8].contains(&backup_count);
+        let expected_ids = Vec::from_iter(2 + 2 * backup_count + u64::from(is_stated)..=3 + 2 * backup_count);
+        assert_eq!(
+            list_held_texts_after_search(&mut restored, &mut conversation, 31),
+            expected_ids,
+            "W606: {backup_count}, {reply_count}"
+        );
+    }
+}
+
+/// The original has made the writer read-only in epoch 3, which the restored owner reads only after its confirmation.
+#[test]
+fn writer_that_has_reported_the_loss_of_an_epoch_still_learns_that_it_excludes_it() {
+    let (mut original, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(43));
+    let (mut conversation, mut restored) = (Conversation::default(), original.clone());
+    apply_change(&mut original, Change::Add { id: MEMBER, is_writer: false }, 3);
+    send_text(&mut writer, &mut conversation, 3, 31).unwrap();
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 4);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 5);
+    writer.handle_snapshot(deliver_snapshots(&mut restored).unwrap(), 0);
+    assert!(poll_loss(&mut writer, 6));
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    writer.handle_snapshot(deliver_snapshots(&mut restored).unwrap(), 0);
+    assert_eq!(list_held_texts_after_search(&mut writer, &mut conversation, 7), [3], "W700");
 }
 
 #[test]
-#[should_panic(expected = "S608")]
 fn member_cannot_remove_another_after_a_restore_from_release_0_4_0() {
     let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
     owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
@@ -678,14 +779,225 @@ fn member_cannot_remove_another_after_a_restore_from_release_0_4_0() {
     assert_eq!(list_member_ids(&owner), [0, 1, 2], "S608");
 }
 
-/// Client 2 is added in round 2.
+/// The report arrives after the user has continued without it.
 #[test]
-#[should_panic(expected = "S609")]
-fn newcomer_learns_no_time_of_a_text_from_before_its_addition() {
+fn late_list_without_a_tag_stops_all_writers_until_the_user_has_added_its_removed_member_again() {
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    members[0].member_lists[0].tag = [0; 16];
+    (11..100).for_each(|round| apply_reading(&mut owner, round));
+    owner.confirm_members().unwrap();
+    apply_reading(&mut owner, 100);
+    apply_snapshots(&mut owner, &mut members);
+    deliver_reply(&mut members[0], &mut owner);
+    apply_reading(&mut owner, 101);
+    assert_eq!(take_snapshot(&mut owner, MEMBER).recipient_state.confirmed_epoch, 101);
+    apply_snapshots(&mut owner, &mut members);
+    assert_eq!(owner.find_obstacle(&Default::default()), Some(Obstacle::UnconfirmedMembers));
+    owner.request_changes(&[Change::Add { id: OTHER, is_writer: true }], 0).unwrap();
+    members.iter_mut().for_each(|member| deliver_reply(member, &mut owner));
+    apply_reading(&mut owner, 102);
+    apply_snapshots(&mut owner, &mut members);
+    assert_eq!([&owner, &members[0], &members[1]].map(|group| can_send_text(group, 103)), [true; 3]);
+}
+
+/// Returns the setting in the reply of `member` after a snapshot of `owner` with `setting`.
+fn return_setting(owner: &mut Group, member: &mut Group, setting: TimerSetting) -> TaggedSetting {
+    let mut snapshot = take_snapshot(owner, member.own_id);
+    owner.add_setting(&mut snapshot, setting);
+    member.handle_snapshot(snapshot, 0);
+    match Notice::from_bytes(&member.poll_reply(SUBMISSION).into_bytes()) {
+        Some(Notice::Reply { setting: Some(setting), .. }) => setting,
+        _ => panic!("the reply has no setting"),
+    }
+}
+
+#[test]
+fn restored_owner_adopts_only_the_latest_setting_that_it_has_tagged_and_only_after_all_replies() {
+    let (mut owner, mut members) = confirm_outdated_list(&[]);
+    let own_setting = TimerSetting::default();
+    let first = own_setting.create_successor(Some(60), 1000);
+    let second = first.create_successor(None, 2000);
+    let [first_reply, second_reply] =
+        [(0, first), (1, second)].map(|(index, setting)| return_setting(&mut owner, &mut members[index], setting));
+    let forged_reply = TaggedSetting { setting: second.create_successor(Some(10), 3000), ..second_reply };
+    let replies = [(0, vec![first_reply, forged_reply], None), (1, vec![second_reply, first_reply], Some(second))];
+    for (round, (index, settings, expected)) in (11..).zip(replies) {
+        deliver_reply(&mut members[index], &mut owner);
+        settings
+            .into_iter()
+            .for_each(|setting| owner.handle_reply_setting(members[index].own_id, setting, own_setting));
+        apply_reading(&mut owner, round);
+        assert_eq!(owner.poll_recovered_setting(own_setting), expected, "S629");
+    }
+}
+
+#[test]
+fn owner_from_a_backup_of_release_0_4_0_asks_its_user_about_a_setting_without_a_tag() {
+    let (mut owner, _) = confirm_outdated_list(&[]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    let own_setting = TimerSetting::default();
+    let setting = own_setting.create_successor(Some(60), 1000);
+    owner.handle_reply_setting(MEMBER, TaggedSetting { setting, tag: [0; 16] }, own_setting);
+    assert_eq!(owner.poll_recovered_setting(own_setting), None);
+    let cause = ConfirmationCause::ReportedLifetime { sender: MEMBER, lifetime_seconds: Some(60) };
+    assert_eq!(owner.list_confirmation_causes(), [cause], "S629");
+    owner.poll_recovered_setting(own_setting.create_successor(None, 9000));
+    assert_eq!(owner.list_confirmation_causes(), [], "the user's own change does not decide it");
+}
+
+/// Returns the omissions that a writer sends for a text of `round`. Client 2 is added in round 2, and client 3 in round 4.
+fn list_omissions_after_two_additions(round: Round) -> Vec<Omission> {
     let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(41));
     let mut conversation = Conversation::default();
-    send_text(&mut writer, &mut conversation, 1, 70).unwrap();
+    send_text(&mut writer, &mut conversation, round, 70).unwrap();
+    apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
     writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
     writer.update_audiences(&mut conversation.outgoing);
-    assert!(poll_permit(&mut writer, &conversation, 8).is_none_or(|permit| permit.omissions.is_empty()), "S609");
+    poll_permit(&mut writer, &conversation, 8).map(|permit| permit.omissions).unwrap_or_default()
+}
+
+#[test]
+fn newcomer_learns_no_time_of_a_text_from_before_its_addition() {
+    assert!(list_omissions_after_two_additions(1).is_empty(), "S609");
+    let ids = [1000, 80_000_000].map(|millis| Outgoing::default().allocate_group_id(86_400_000 + millis, 0));
+    assert_eq!(ids[0], ids[1], "S609: the next header and the floor have the time");
+}
+
+/// Client 2 must be told of the text, and client 3 reads the same cell.
+#[test]
+#[should_panic(expected = "S609")]
+fn second_newcomer_learns_no_time_of_a_text_between_both_additions() {
+    assert!(list_omissions_after_two_additions(3).is_empty(), "S609");
+}
+
+/// The writer could not decrypt the removal, and asks for a snapshot between the confirmation and its epoch.
+#[test]
+fn restored_owner_sends_no_snapshot_of_its_backup_after_its_confirmation_or_closing() {
+    for is_closed in [false, true] {
+        let (mut restored, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(45));
+        apply_snapshots(&mut restored, std::slice::from_mut(&mut writer));
+        writer.handle_undecrypted_cell(ClientId(0), 30);
+        restored.handle_restore();
+        restored.handle_undecrypted_cell(ClientId(0), 30);
+        apply_reading(&mut restored, 4);
+        if is_closed {
+            restored.leave_group()
+        } else {
+            restored.confirm_members().unwrap()
+        }
+        deliver_reply(&mut writer, &mut restored);
+        deliver_snapshots(&mut restored).into_iter().for_each(|snapshot| writer.handle_snapshot(snapshot, 40));
+        assert!(!can_send_text(&writer, 5), "S703");
+        restored.requeue_snapshots();
+        apply_reading(&mut restored, 5);
+        assert_eq!(deliver_snapshots(&mut restored).unwrap().recipient_state.confirmed_epoch, 5);
+    }
+}
+
+/// The member reads the closing before the snapshot that has made it read-only.
+#[test]
+fn read_only_member_accepts_the_other_writers_after_the_closing() {
+    let rng = &mut Rng::seed_from_u64(46);
+    let (mut owner, mut member) = create_lagging_member(rng);
+    apply_snapshots(&mut owner, std::slice::from_mut(&mut member));
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: false }, 3);
+    deliver_snapshots(&mut owner);
+    let (id, secret) = (SubmissionId { round: 3, client: OTHER }, get_link_secret(OTHER));
+    let body = seal_cell(&Secret::from_bytes(*get_key(&owner, 2)), &secret, id, &create_full_content(rng), rng);
+    owner.leave_group();
+    apply_reading(&mut owner, 4);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    let is_accepted =
+        |row| matches!(member.open_cell(id, &secret.get_public_key(), row, &body), Some(OpenedCell::Accepted { .. }));
+    assert_eq!([39, 40].map(is_accepted), [true, false], "L704");
+}
+
+#[test]
+fn closing_holds_the_last_text_of_a_restored_owner_only_if_a_member_does_not_reply() {
+    for has_reply in [false, true] {
+        let (mut owner, mut members) = confirm_outdated_list(&[]);
+        let (mut conversation, rng) = (Conversation::default(), &mut Rng::seed_from_u64(47));
+        owner.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 101 });
+        assert!(send_text(&mut owner, &mut conversation, 10, 0).is_none());
+        owner.leave_group();
+        members.iter_mut().take(1 + usize::from(has_reply)).for_each(|member| deliver_reply(member, &mut owner));
+        for round in 11..100 {
+            owner.handle_reading(&Reading { has_undelivered_text: true, ..create_reading(round) }, rng);
+            deliver_snapshots(&mut owner);
+        }
+        assert_eq!(poll_permit(&mut owner, &conversation, 100).is_some(), has_reply);
+        assert_eq!(owner.list_held_texts(&conversation.outgoing, 100).is_empty(), has_reply);
+        assert_eq!(owner.members.is_empty(), !has_reply);
+    }
+}
+
+#[test]
+fn member_that_has_blocked_the_owner_is_told_once_that_is_lost() {
+    let (_, mut member) = create_lagging_member(&mut Rng::seed_from_u64(48));
+    let notices = [false, true, true].map(|is_lost| {
+        member.handle_owner_state(true, is_lost);
+        member.poll_loss()
+    });
+    assert_eq!(notices, [false, true, false], "L710");
+}
+
+/// Its first cell is stranded, so the writer does not find it.
+#[test]
+fn repeated_text_that_is_held_is_reported_as_unsent() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(49));
+    let (mut conversation, submission) = (Conversation::default(), SubmissionId { round: 1, ..SUBMISSION });
+    let id = conversation.outgoing.allocate_id(0, 0);
+    writer.record_audience(id, 0);
+    let sealed = seal_text(&writer, id, "text", &mut Rng::seed_from_u64(0));
+    conversation.outgoing.handle_new_message(id, 0, 0, &sealed);
+    poll_permit(&mut writer, &conversation, 1).unwrap();
+    conversation.outgoing.poll_group_payload(submission, &[(id, sealed)].into());
+    conversation.handle_outcome(submission, CellOutcome::Saved);
+    conversation.outgoing.poll_transitions();
+    assert_eq!(conversation.outgoing.handle_repetition(submission), [0]);
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 4);
+    apply_change(&mut owner, Change::Remove(OTHER), 5);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
+    writer.update_audiences(&mut conversation.outgoing);
+    assert!(writer.poll_new_epochs(&create_reading(6)).iter().any(|(id, _)| *id == MEMBER));
+    assert!(
+        writer.list_held_texts(&conversation.outgoing, 6).is_empty()
+            && poll_permit(&mut writer, &conversation, 6).is_none()
+    );
+    apply_reading(&mut writer, 7);
+    let held_ids = writer.list_held_texts(&conversation.outgoing, 7);
+    let kinds = Vec::from_iter(conversation.outgoing.hold_group_texts(&held_ids).into_iter().map(|change| change.kind));
+    assert_eq!(kinds, [crate::messages::TransitionKind::Resending], "W705");
+}
+
+#[test]
+fn member_that_reads_its_removal_before_a_confirmation_is_told_of_that() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(50));
+    owner.handle_restore();
+    owner.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut owner, 9);
+    owner.confirm_members().unwrap();
+    apply_reading(&mut owner, 10);
+    let confirmation = deliver_snapshots(&mut owner).unwrap();
+    owner.handle_reply(OTHER, (10, 0), Reply::Joined);
+    apply_change(&mut owner, Change::Remove(MEMBER), 11);
+    [deliver_snapshots(&mut owner).unwrap(), confirmation]
+        .into_iter()
+        .for_each(|snapshot| member.handle_snapshot(snapshot, 0));
+    assert!(member.membership == Membership::Removed && poll_loss(&mut member, 12), "L711");
+}
+
+/// The reply that starts the epoch of round 3 has the commit of that round.
+#[test]
+fn text_that_was_committed_in_the_round_of_its_writers_removal_is_not_held() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(51));
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 3, 50).unwrap();
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+    assert_eq!(writer.list_held_texts(&conversation.outgoing, 4), [0; 0], "W712");
+    conversation.outgoing.record_group_row(SubmissionId { round: 3, ..SUBMISSION }, 29);
+    assert_eq!(list_held_texts_after_search(&mut writer, &mut conversation, 5), [0; 0]);
 }

@@ -182,7 +182,9 @@ fn finish_change(client: &LocalClient, mut card: GroupCard, group: &GroupArgs, w
             let GroupSummary { obstacle, obstacle_description, pending_client_count: count, .. } = &card.summary;
             ensure!(!client.get_status()?.is_revoked, "this device is revoked, so the change is not sent");
             if *obstacle == Some(Obstacle::UnconfirmedMembers) {
-                bail!("the change is not sent: {}", obstacle_description.as_deref().unwrap_or_default());
+                let sentences =
+                    Vec::from_iter(obstacle_description.iter().chain(&card.summary.confirmation_causes).cloned());
+                bail!("the change is not sent: {}", sentences.join("\n"));
             }
             let is_pending = *count > 0 || *obstacle == Some(Obstacle::PendingChange);
             Ok(is_pending.then(|| format!("the change is not delivered to {count} client(s)")))
@@ -293,6 +295,7 @@ fn print_summary(group: &GroupSummary) -> Result<()> {
     remarks
         .into_iter()
         .flatten()
+        .chain(group.confirmation_causes.iter().cloned())
         .chain(list_reading_warnings(group))
         .try_for_each(|remark| print_line(format!("    {remark}")))
 }
