@@ -30,13 +30,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
-- **Groups and announcements**
-  - A returning writer may pass its barrier before it polls a mailbox that was added meanwhile, and so miss a removal. Five schedules did not show it.
-  - An epoch's number is the round of the owner's fetch. If that reply is over a round late, an addition may fall within the audience of an earlier text.
-  - An announcer that is away for two retention periods during a long announcement sends only the rest, which is `delivered` and never shown.
-  - A member that accepted late withheld two new texts for over 20 rounds, behind expired predecessors (one run).
-  - A writer that 0.4.0 blocked is told only once its epoch ends. A member that has blocked the owner gets no notice when that owner is revoked.
-  - An online member whose writers have over three pages in one column may get false notices of loss (one inconclusive run).
 - **Mail**
   - After an overflow, none of a sender's 26 messages was shown until its last cell had been fetched (one run). See `find_last_commit_row`.
 - **Restarts**
@@ -63,11 +56,26 @@ A model settled these.
 | A block leaves `undelivered_message_count` stuck behind a held predecessor. | Not reproduced (`block_leaves_no_undelivered_message_behind_a_held_predecessor`). |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
 - **Found by the tests of the later fixes**
-  - With 10 servers and a capacity of 2,688, a client reported incomplete rounds, and an online member of a group of 8 writers lacked 2 of 14 texts and got a notice of loss (one run on 3 cores, without a control).
   - After an upgrade from 0.3.0, about 630 waiting cells of a blocked flooder delayed other mail by about 100 rounds (one run).
-  - A saved group text that is deleted and stranded is said to arrive, but is reported missing, and then follows its successor (two runs).
-  - An owner that is restored from 0.4.0 tells no member that was added after its backup of its removal.
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
+
+## Settled leads on groups
+
+A model settled these with directed tests in virtual time.
+
+| lead | finding |
+|---|---|
+| A returning writer may miss a removal in a mailbox that was added meanwhile. | Real, and fixed: [S707](bugs/S707-removal-in-an-added-mailbox.md). |
+| A late reply to the owner may put an addition within the audience of an earlier text. | Real, and fixed: [S708](bugs/S708-late-reply-to-an-owner.md). |
+| An announcer that is away for two retention periods sends only the rest of a long announcement. | Not real. Its first confirmation after an absence repeats the cell, and the same reply shows the expiry (`long_announcement_is_shown_although_its_announcer_was_absent_for_several_retention_periods`). |
+| A member that accepted late withheld two new texts for over 20 rounds. | Not reproduced. They wait only for the unread lines (`member_that_accepts_after_the_expiry_of_earlier_texts_withholds_no_new_one`). |
+| A writer that 0.4.0 blocked is told only once its epoch ends. | By the code, the conversion of the group now queues its notice. No test has such a store. |
+| A member that has blocked the owner gets no notice when that owner is revoked. | Real, and fixed: [L710](bugs/L710-blocked-owner-is-lost.md). |
+| With a capacity of 2,688, a member of 8 writers lacked 2 of 14 texts. Over three pages in one column may cause false notices. | The notices are real with a short retention: [W706](bugs/W706-writers-of-one-column.md). The loss did not show with 30% of the fetches failing (`member_reads_8_writers_of_one_column_although_30_percent_of_its_fetches_fail`). |
+| A saved group text that is deleted and stranded is said to arrive. | Real, and fixed: [W709](bugs/W709-deleted-saved-group-text.md). |
+| An owner that is restored from 0.4.0 tells no later member of its removal. | Real, and fixed: [W702](bugs/S608-untagged-lists.md). |
+| On a saturated machine, a member that was absent for 2,896 rounds showed none of 20 announcements. | Not reproduced with 70% of the fetches failing (`announcements_of_a_long_absence_are_read_although_most_fetches_fail`). |
+| On a saturated machine, two members had not read the text of a removed writer. | Not reproduced (`members_whose_polls_fail_until_after_the_removal_of_a_writer_read_its_delivered_text`). |
 
 ## Settled leads on restarts
 
@@ -87,6 +95,4 @@ A model settled these.
 | `restart sign` printed an earlier list of announcers than the survivors kept. | It prints the directory's list, and now says that a later one takes precedence. |
 | A row that no server can repair excludes all earlier rows. | Real: [L680](bugs/L680-rows-before-a-lost-row.md). |
 | `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |
-- With rounds of 0.5 s on a saturated machine, a member that was absent for 2,896 rounds never showed its 20 announcements (one run, in which most fetches got no reply).
 - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
-- On a saturated machine, two members had not read a group's text 30 rounds after its delivery. Its writer was removed meanwhile, which the checker exempts (one run; five directed ones passed).
