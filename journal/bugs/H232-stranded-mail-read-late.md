@@ -26,3 +26,6 @@ unresolved cell, and compares them with the current ones when a confirmation rep
 
 **Cost of that.** About 1 KB is stored per unresolved cell with 500 servers. A cell that was rejected, and whose key holders have also left, stays `saved`
 during its resend. A confirmation does not distinguish the two.
+
+A model that reviewed this found that such mail stayed `saved` after a restart of the network
+(`stranded_text_or_file_is_no_longer_saved_after_a_restart_of_the_network`).

@@ -17,3 +17,5 @@ the chunks of its duplicates. A duplicate still takes its turn and gets its rece
 `no_snapshot_decrypts_a_part_of_the_released_duplicate_of_a_deleted_text`.
 
 **Cost.** 8 bytes per part of a released message.
+
+**Review.** Another model found that the change of the protocol keeps the invariants, and that the changed checks are as strict or stricter.

@@ -10,4 +10,5 @@
 **Tests.** `cleared_replaced_or_sent_draft_is_unreadable_and_keeps_the_conversation`, `draft_of_an_earlier_release_outlasts_a_deletion_and_is_unreadable_once_cleared`,
 `file_without_a_caption_keeps_the_further_recipients_unless_it_is_the_draft`.
 
-**Cost.** One more synchronous write per saved draft, and one more key per conversation that has had one.
+**Cost.** One more synchronous write per saved draft, and one more key per conversation that has had one. The keys' identifiers limit a store to 64 people per
+identifier of the ledger, each of whom needs a restart of the network.

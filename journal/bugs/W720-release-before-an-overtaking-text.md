@@ -13,3 +13,5 @@ The first cell of the later text arrived after all. It was shown at once, and th
 `retracted_header_and_resends_and_late_cells_of_a_moved_client_violate_no_invariant` failed without the fix.
 
 **Cost.** None.
+
+**Review.** Another model found the changed checks of the model, also those of S621 and L725, as strict or stricter.

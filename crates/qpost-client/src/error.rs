@@ -99,6 +99,11 @@ pub enum ClientError {
         "a later message to the same recipient is already saved, so this one cannot be cancelled; send a correction instead"
     )]
     HasSavedSuccessor,
+    /// The message with this outbox identifier announces a lifetime that can no longer be undone.
+    #[error(
+        "message {0} announces a change of disappearing messages that is already in effect; change that with `qpost disappear`"
+    )]
+    LifetimeInEffect(u64),
     /// The message with this outbox identifier does not wait for a release.
     #[error("message {0} does not wait for a release; `qpost outbox` shows its state")]
     NotReleasable(u64),
@@ -241,6 +246,7 @@ impl ClientError {
             | Self::DamagedFile(_)
             | Self::HasSentSuccessors(_)
             | Self::HasSavedSuccessor
+            | Self::LifetimeInEffect(_)
             | Self::NotReleasable(_)
             | Self::NotCancellable { .. } => ErrorKind::Conflict,
             Self::Group(error) => error.get_kind(),

@@ -11,6 +11,9 @@ use qpost_rounds::Directory;
 
 use crate::error::{ClientError, Result};
 
+/// No contact has a local identifier from this one on. Those name groups and keys.
+pub(crate) const LOCAL_ID_LIMIT: u32 = 1 << 30;
+
 /// The person for whom the store has used a local identifier.
 pub(crate) enum IdHolder {
     Pinned(Contact),
@@ -26,7 +29,7 @@ fn list_holders(
     find_holder: impl Fn(ClientId) -> Result<Option<IdHolder>>,
 ) -> Result<Vec<Contact>> {
     let mut contacts = Vec::new();
-    for id in (get_ledger_id(id).0..=u32::MAX).step_by(MAX_CLIENT_CAPACITY).map(ClientId) {
+    for id in (get_ledger_id(id).0..LOCAL_ID_LIMIT).step_by(MAX_CLIENT_CAPACITY).map(ClientId) {
         match find_holder(id)? {
             Some(IdHolder::Pinned(pinned)) => {
                 listed.take_if(|listed| listed.name == pinned.name);

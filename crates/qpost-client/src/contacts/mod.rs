@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use card::compute_fingerprint;
 pub use card::{ContactCard, KeyApproval, Trust};
-pub(crate) use local_id::{IdHolder, list_id_holders, resolve_local_id};
+pub(crate) use local_id::{IdHolder, LOCAL_ID_LIMIT, list_id_holders, resolve_local_id};
 use qpost_protocol::ClientId;
 use qpost_protocol::contact::{Contact, compute_name_key, get_ledger_id};
 use qpost_rounds::Directory;

@@ -323,6 +323,8 @@ impl Worker {
 
         records.insert(ROUND_MILLIS, SINGLE_KEY, &parameters.round_millis)?;
         records.record_round_times(parameters)?;
+        // An announcement or an incomplete directory must not postpone this, because texts are read meanwhile.
+        records.date_settings(round)?;
         let directory = self.rounds.files.open_directory()?;
         self.replace_pinned_keys(records, &directory, round)?;
         let client_count = directory.get_length().max(self.reader.get_directory_length());

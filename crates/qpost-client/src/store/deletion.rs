@@ -95,9 +95,7 @@ impl Transaction<'_> {
         }
         let unsaved = peer.conversation.outgoing.list_progress().into_iter().filter(|message| !message.was_saved);
         for id in unsaved.filter_map(|message| message.outbox_id).filter(|id| outbox_ids.contains(id)) {
-            let timer = self.find_message_timer(MessageReference::Outbox(id))?.filter(|timer| timer.is_change);
-            let notice = timer.map(|timer| crate::erasure::format_notice(timer.lifetime_seconds));
-            if notice.is_some() && notice == self.get_erasable(OUTBOX_TEXTS, (id, 0, 0))? {
+            if self.is_setting_notice(id)? {
                 peer.conversation.outgoing.detach_message(id);
             }
         }
@@ -175,15 +173,23 @@ impl Transaction<'_> {
         if !record.state.is_unsent() {
             return Err(ClientError::NotCancellable { id, state: record.state });
         }
+        self.undo_noticed_change(record.to_id, id)?;
+        let mut has_cancelled_notice = false;
         let cancellation = self.update_peer(record.to_id, |records, peer| {
             let cancellation = match records.stop_message(peer, id, includes_successors)? {
                 Ok(cancellation) => cancellation,
                 Err(CancelScope::WithSuccessors) => return Err(ClientError::HasSentSuccessors(id)),
                 Err(_) => return Err(ClientError::HasSavedSuccessor),
             };
+            for &successor_id in cancellation.outbox_ids.iter().skip(1) {
+                has_cancelled_notice |= records.is_setting_notice(successor_id)?;
+            }
             records.remove_sent_messages(peer, &cancellation.outbox_ids).map(|()| cancellation)
         })?;
         self.erase_sent_texts(record.to_id)?;
+        if has_cancelled_notice {
+            self.repeat_setting_notice(record.to_id)?;
+        }
         cancellation.ok_or(ClientError::UnknownContact(record.to_id))
     }
 

@@ -6,6 +6,7 @@ use qpost_store::KeyKind;
 
 use super::{DRAFTS, Readable, Records, Table, Transaction};
 use crate::Draft;
+use crate::contacts::LOCAL_ID_LIMIT;
 use crate::error::Result;
 
 /// By peer. The user can choose them before the draft has a text.
@@ -14,7 +15,7 @@ const DRAFT_RECIPIENTS: Table<Vec<ClientId>> = Table::new(25);
 /// Returns the owner of the text key of the draft for `peer`. No contact or group has that identifier. A separate key lets each
 /// change erase the previous text without encrypting the conversation again.
 fn get_draft_key_owner(peer: ClientId) -> ClientId {
-    ClientId(peer.0 ^ 1 << 30)
+    ClientId(peer.0 ^ LOCAL_ID_LIMIT)
 }
 
 impl<Raw: Readable> Records<Raw> {

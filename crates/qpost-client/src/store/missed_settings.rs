@@ -9,11 +9,13 @@ use qpost_messaging::UnreadCells;
 use qpost_messaging::messages::{RoundTimes, SettingHistory, TimerSetting};
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::{ClientId, Round};
-use qpost_runtime::BootTime;
+use serde::{Deserialize, Serialize};
 
+use super::restores::RESTORE;
 use super::task_index::Peer;
 use super::timeline::MessageReference;
 use super::timer_clock::MIN_ERROR_MILLIS;
+use super::timers::TIMER_SETTINGS;
 use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction, get_peer_keys};
 use crate::error::Result;
 use crate::{MessageState, is_group_id};
@@ -26,27 +28,48 @@ const SETTING_HISTORIES: Table<SettingHistory> = Table::with_version(224, 1);
 /// By peer and position: each message that was written under a setting that its writer had
 /// missed. An unread cell can still show that another setting had replaced that one.
 const PENDING_TIMERS: Table<PendingTimer> = Table::with_version(225, 1);
-/// By peer and serial number, until the client is next online: each of its changes, with the identifier and the Unix time of the boot that it implies.
-const OWN_CHANGES: Table<(TimerSetting, u128, u64)> = Table::with_version(231, 1);
-/// By inbox index: those of [`PENDING_TIMERS`] that have been shown.
-const SHOWN_PENDING_TIMERS: Table<()> = Table::with_version(232, 1);
+/// By peer and serial number, until the client next chooses a cell.
+const OWN_CHANGES: Table<OwnChange> = Table::with_version(231, 1);
+/// By inbox index, for those of [`PENDING_TIMERS`] that have been shown: the setting that the message had before that.
+const SHOWN_PENDING_TIMERS: Table<TimerSetting> = Table::with_version(232, 1);
 /// By each peer whose history has a setting without a start.
 const UNDATED_HISTORIES: Table<ClientId> = Table::with_version(226, 1);
+/// The settings at the latest restore, unless release 0.4.0 has made that.
+const RESTORED_SETTINGS: Table<BTreeMap<ClientId, TimerSetting>> = Table::with_version(242, 1);
 /// Those of the latest submission.
 const ROUND_TIMES: Table<RoundTimes> = Table::with_version(227, 1);
 
+/// A change by the user that no payload of this store has stated.
+#[derive(Serialize, Deserialize)]
+struct OwnChange {
+    setting: TimerSetting,
+    previous_setting: TimerSetting,
+    /// The identifier of the boot, and the Unix time of it that the change implies.
+    boot: Option<(u128, u64)>,
+}
+
 impl<Raw: Readable> Records<Raw> {
+    /// Returns the setting that the conversation with `peer` had in the restored backup, if `setting` precedes the restore. Its message
+    /// can then have reached only an earlier copy of this store, or have come from one.
+    pub(super) fn find_restored_setting(&self, peer: ClientId, setting: TimerSetting) -> Result<Option<TimerSetting>> {
+        let bound = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(self.get_single(RESTORE)?.sending_round);
+        let is_earlier = bound.is_none_or(|(times, round)| times.is_stated_by_round(setting, round));
+        let settings = self.get(RESTORED_SETTINGS, SINGLE_KEY)?.filter(|_| is_earlier);
+        Ok(settings.map(|settings| settings.get(&peer).copied().unwrap_or_default()))
+    }
+
     fn load_setting_history(&self, peer: ClientId) -> Result<SettingHistory> {
         let history = self.get(SETTING_HISTORIES, (peer.0.into(), 0, 0))?;
         history.map_or_else(|| self.get_timer_setting(peer).map(SettingHistory::from_setting), Ok)
     }
 
-    /// Returns the changes of the conversation with `peer` before its current `setting`.
-    pub(super) fn list_earlier_settings(&self, peer: ClientId, setting: TimerSetting) -> Result<Vec<TimerSetting>> {
+    /// Returns the changes before the current `setting` whose notices to `peer` can still lack their receipts.
+    pub(super) fn list_earlier_settings(&self, peer: &Peer, setting: TimerSetting) -> Result<Vec<TimerSetting>> {
         if setting == TimerSetting::default() {
             return Ok(Vec::new());
         }
-        Ok(self.load_setting_history(peer)?.list_earlier_settings(setting))
+        let Some(oldest) = peer.conversation.outgoing.list_progress().into_iter().next() else { return Ok(Vec::new()) };
+        Ok(self.load_setting_history(peer.contact.id)?.list_earlier_settings(setting, oldest.sent_unix_millis))
     }
 
     /// Returns whether an unread cell can have a setting that the conversation with `peer` had at `unix_millis`.
@@ -63,11 +86,14 @@ impl<Raw: Readable> Records<Raw> {
             || self.find_group_scan(peer)?.is_some_and(|scan| scan.has_unread_lines(later_line_count)))
     }
 
+    fn find_pending_timer(&self, reference: MessageReference) -> Result<Option<PendingTimer>> {
+        Ok(self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?.into_iter().find(|timer| timer.2 == reference))
+    }
+
     /// Returns the setting that a received message in [`PENDING_TIMERS`] gets unless an unread cell has another.
     pub(super) fn find_pending_setting(&self, reference: MessageReference) -> Result<Option<TimerSetting>> {
         let MessageReference::Inbox(_) = reference else { return Ok(None) };
-        let mut timers = self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?.into_iter();
-        let Some((peer, .., unix_millis)) = timers.find(|timer| timer.2 == reference) else { return Ok(None) };
+        let Some((peer, .., unix_millis)) = self.find_pending_timer(reference)? else { return Ok(None) };
         Ok(self.load_setting_history(peer)?.find_longest_setting(unix_millis))
     }
 
@@ -88,6 +114,12 @@ impl Transaction<'_> {
     pub fn record_round_times(&mut self, parameters: &Parameters) -> Result<()> {
         let &Parameters { start_unix_millis, round_millis, .. } = parameters;
         self.insert(ROUND_TIMES, SINGLE_KEY, &RoundTimes { start_unix_millis, round_millis })
+    }
+
+    pub(super) fn record_restored_settings(&mut self) -> Result<()> {
+        let peers = self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32));
+        let settings = peers.map(|peer| Ok((peer, self.get_timer_setting(peer)?))).collect::<Result<_>>()?;
+        self.insert(RESTORED_SETTINGS, SINGLE_KEY, &settings)
     }
 
     fn store_setting_history(&mut self, peer: ClientId, history: &SettingHistory) -> Result<()> {
@@ -114,21 +146,30 @@ impl Transaction<'_> {
 
     /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
-        let Some(BootTime { boot_id, uptime_millis }) = self.boot_time else { return Ok(()) };
+        let boot = self.boot_time.map(|time| (time.boot_id, unix_millis.saturating_sub(time.uptime_millis)));
+        let change = OwnChange { setting, previous_setting: self.get_timer_setting(peer)?, boot };
         let index = self.tables.iter_values(OWN_CHANGES, get_peer_keys(peer))?.count() as u64;
-        self.insert(
-            OWN_CHANGES,
-            (peer.0.into(), index, 0),
-            &(setting, boot_id, unix_millis.saturating_sub(uptime_millis)),
-        )
+        self.insert(OWN_CHANGES, (peer.0.into(), index, 0), &change)
+    }
+
+    /// Returns to the setting before `setting`, if that is the current one and in [`OWN_CHANGES`]. Returns whether it is.
+    pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting) -> Result<bool> {
+        let mut changes = self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)?;
+        let is_current = setting == self.get_timer_setting(peer)?;
+        let Some(change) = changes.pop().filter(|change| is_current && change.setting == setting) else {
+            return Ok(false);
+        };
+        let mut history = self.load_setting_history(peer)?;
+        history.remove_setting(setting);
+        self.store_setting_history(peer, &history)?;
+        self.remove(OWN_CHANGES, (peer.0.into(), changes.len() as u64, 0))?;
+        self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &change.previous_setting).map(|()| true)
     }
 
     /// Confirms the time of each change of the user for `peer`, if the servers' time and the uptime since then agree with it.
     fn confirm_own_changes(&mut self, peer: ClientId) -> Result<()> {
-        for (mut setting, boot_id, boot_unix_millis) in
-            self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)?
-        {
-            setting.is_time_confirmed = self.boot_time.is_some_and(|time| {
+        for OwnChange { mut setting, boot, .. } in self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)? {
+            setting.is_time_confirmed = self.boot_time.zip(boot).is_some_and(|(time, (boot_id, boot_unix_millis))| {
                 time.boot_id == boot_id
                     && self.unix_millis.abs_diff(boot_unix_millis + time.uptime_millis) < MIN_ERROR_MILLIS
             });
@@ -172,7 +213,7 @@ impl Transaction<'_> {
     }
 
     /// Applies [`Self::record_setting_round`] to each setting without a start, because this client is online in `round`.
-    pub(super) fn date_settings(&mut self, round: Round) -> Result<()> {
+    pub fn date_settings(&mut self, round: Round) -> Result<()> {
         for peer in self.list_values(UNDATED_HISTORIES, ALL_KEYS, usize::MAX)? {
             self.confirm_own_changes(peer)?;
             let mut settings = self.load_setting_history(peer)?.list_undated_settings().into_iter();
@@ -209,13 +250,28 @@ impl Transaction<'_> {
         }
     }
 
-    /// Makes the pending timer of received message `index`, if there is one, start once it is applied.
+    /// Gives received message `index` the lifetime with which it is shown, if its timer is pending. The client can stay offline from
+    /// then on.
     pub(super) fn record_pending_showing(&mut self, index: u64) -> Result<()> {
-        if self.has_unshown_pending_timer(index)? {
-            self.insert(SHOWN_PENDING_TIMERS, (index, 0, 0), &())
-        } else {
-            Ok(())
+        let reference = MessageReference::Inbox(index);
+        if !self.has_unshown_pending_timer(index)? {
+            return Ok(());
         }
+        self.insert(SHOWN_PENDING_TIMERS, (index, 0, 0), &self.get_message_setting(reference)?)?;
+        self.find_pending_timer(reference)?.map_or(Ok(()), |timer| self.update_shown_timer(timer).map(drop))
+    }
+
+    /// Gives a shown message the lifetime that the history now implies, which can also be longer. Returns whether it is shown.
+    fn update_shown_timer(&mut self, (peer, position, reference, written_unix_millis): PendingTimer) -> Result<bool> {
+        let MessageReference::Inbox(index) = reference else { return Ok(false) };
+        let Some(own_setting) = self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))? else { return Ok(false) };
+        let setting = self.load_setting_history(peer)?.find_longest_setting(written_unix_millis);
+        let setting = setting.filter(|setting| setting.shortens_lifetime(own_setting)).unwrap_or(own_setting);
+        if setting != self.get_message_setting(reference)? {
+            self.replace_lifetime(peer, position, reference, setting)?;
+            self.start_shown_timer(index, false)?;
+        }
+        Ok(true)
     }
 
     /// Adds `message` to [`PENDING_TIMERS`] if it has missed a setting of `history`.
@@ -257,25 +313,25 @@ impl Transaction<'_> {
 
     /// Applies [`Self::apply_missed_setting`] to each of [`PENDING_TIMERS`] that has its receipt, or whose settings are all read.
     pub fn apply_pending_timers(&mut self, unread_cells: &impl UnreadCells) -> Result<()> {
-        for (peer, position, reference, written_unix_millis) in
+        for timer @ (peer, position, reference, written_unix_millis) in
             self.list_values(PENDING_TIMERS, ALL_KEYS, usize::MAX)?
         {
             let entry = self.list_last_entries(peer, position..position + 1, 1)?.pop();
             if let Some(entry) = entry.filter(|entry| entry.reference == reference) {
                 let record = entry.get_outbox_id().map(|id| self.get_outbox_record(id)).transpose()?;
                 let has_receipt = record.as_ref().is_some_and(|record| record.state == MessageState::Read);
+                let is_shown = self.update_shown_timer(timer)?;
                 if !has_receipt && self.has_unread_setting(peer, written_unix_millis, unread_cells)? {
                     continue;
                 }
-                self.apply_missed_setting(peer, position, reference, written_unix_millis)?;
+                if !is_shown {
+                    self.apply_missed_setting(peer, position, reference, written_unix_millis)?;
+                }
                 record.map_or(Ok(()), |record| self.start_sent_timer(record.id, record.state))?;
             }
             self.remove(PENDING_TIMERS, (peer.0.into(), position, 0))?;
-            if let MessageReference::Inbox(index) = reference
-                && self.get(SHOWN_PENDING_TIMERS, (index, 0, 0))?.is_some()
-            {
+            if let MessageReference::Inbox(index) = reference {
                 self.remove(SHOWN_PENDING_TIMERS, (index, 0, 0))?;
-                self.start_shown_timer(index, false)?;
             }
         }
         Ok(())

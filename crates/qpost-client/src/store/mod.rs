@@ -30,6 +30,7 @@ mod row_ages;
 mod row_writers;
 mod sealed_messages;
 mod sending;
+mod setting_notices;
 mod submissions;
 mod task_index;
 #[cfg(test)]

@@ -28,7 +28,7 @@ pub(super) struct Restore {
     /// The first round with a reading of a mailbox.
     reading_round: Option<Round>,
     /// The first round in which the client could send mail. Its clock showed the servers' round, and no other copy ran.
-    sending_round: Option<Round>,
+    pub sending_round: Option<Round>,
     /// The time at which it was detected as a plain copy, until the timeout of the backup secret.
     copy_unix_millis: Option<u64>,
 }
@@ -182,6 +182,7 @@ impl Transaction<'_> {
 
     /// Records that another store may have continued from this state.
     pub(super) fn record_restore(&mut self, restore: Restore) -> Result<()> {
+        self.record_restored_settings()?;
         self.restore_conversations()?;
         self.insert(RESTORE, SINGLE_KEY, &restore)?;
         // The user may have set a proxy in that store.

@@ -185,7 +185,7 @@ impl Transaction<'_> {
             let sealed_messages = records.load_next_messages(peer, MessageId(u64::MAX))?;
             let (chunk, timer) = (records.load_next_chunk(peer)?, records.get_timer_setting(id)?);
             let held_ids = records.list_held_file_ids(id)?;
-            let settings = (timer, records.list_earlier_settings(id, timer)?);
+            let settings = (timer, records.list_earlier_settings(peer, timer)?);
             let payload =
                 peer.conversation.poll_payload_with_chunk(submission, &sealed_messages, chunk, settings, &held_ids);
             let submitted_payload =

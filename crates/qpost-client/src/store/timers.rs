@@ -18,7 +18,7 @@ use crate::error::{ClientError, Result};
 use crate::{FileStatus, MessageState, MessageTimer};
 
 /// By peer, once it has been changed.
-const TIMER_SETTINGS: Table<TimerSetting> = Table::with_version(216, 1);
+pub(super) const TIMER_SETTINGS: Table<TimerSetting> = Table::with_version(216, 1);
 /// By the key of the [`MessageReference`] of each message of a conversation with a setting.
 const TIMERS: Table<StoredTimer> = Table::with_version(217, 1);
 /// By the expiry and the key of the reference, for each timer that has started.
@@ -199,7 +199,7 @@ impl Transaction<'_> {
         self.store_unmarked_setting(peer, setting)
     }
 
-    fn store_unmarked_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+    pub(super) fn store_unmarked_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
         self.record_setting(peer, setting)
     }
@@ -226,6 +226,9 @@ impl Transaction<'_> {
     /// Adopts a later `setting` that `peer`, or the owner of that group, has stated without a message. This client may be new or
     /// restored, or may not have the message yet. A contact extends a lifetime only by a message, which the user sees. Nobody resends
     /// a group's message to a member that has missed it.
+    ///
+    /// Nor does anybody resend one from before a restore. Such a setting ends one that old cells have caused, but never extends the
+    /// lifetime beyond that of the backup.
     pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let setting = setting.clamp_fields();
         let old_setting = self.get_timer_setting(peer)?;
@@ -233,10 +236,18 @@ impl Transaction<'_> {
             return self.record_setting(peer, setting);
         }
         let is_later = old_setting.merge_setting(setting) == setting;
-        if !(setting.shortens_lifetime(old_setting) || (is_later && crate::is_group_id(peer))) {
-            return self.add_to_setting_history(peer, setting);
+        if setting.shortens_lifetime(old_setting) || (is_later && crate::is_group_id(peer)) {
+            return self.store_unmarked_setting(peer, setting);
         }
-        self.store_unmarked_setting(peer, setting)
+        self.add_to_setting_history(peer, setting)?;
+        match self.find_restored_setting(peer, setting)?.filter(|_| is_later) {
+            Some(restored) if !setting.outlasts_lifetime(restored) => self.store_unmarked_setting(peer, setting),
+            Some(restored) if restored.outlasts_lifetime(old_setting) => {
+                self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
+                self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &restored)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Gives the message at `position` the `setting`, if that is later and shorter than its own.
@@ -247,9 +258,20 @@ impl Transaction<'_> {
         reference: MessageReference,
         setting: TimerSetting,
     ) -> Result<()> {
-        if !setting.shortens_lifetime(self.get_message_setting(reference)?) {
-            return Ok(());
+        match setting.shortens_lifetime(self.get_message_setting(reference)?) {
+            true => self.replace_lifetime(peer, position, reference, setting),
+            false => Ok(()),
         }
+    }
+
+    /// Gives the message at `position` the `setting`. A running timer restarts.
+    pub(super) fn replace_lifetime(
+        &mut self,
+        peer: ClientId,
+        position: u64,
+        reference: MessageReference,
+        setting: TimerSetting,
+    ) -> Result<()> {
         let was_running = self.take_timer(reference)?.is_some_and(|timer| timer.expiry_unix_millis.is_some());
         let is_exposed_to_backup = self.has_backup_secret()?;
         let timer =

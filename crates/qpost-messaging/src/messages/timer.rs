@@ -78,6 +78,11 @@ impl TimerSetting {
         self.version >= other.version && self.get_lifetime_rank() < other.get_lifetime_rank()
     }
 
+    /// Returns whether this setting keeps messages for longer than `other`.
+    pub fn outlasts_lifetime(self, other: Self) -> bool {
+        self.get_lifetime_rank() > other.get_lifetime_rank()
+    }
+
     /// Returns the end of the second in which it was set, by the clock of its setter.
     fn get_stated_millis(self) -> u64 {
         self.version.saturating_add(1).saturating_mul(1000)
@@ -106,6 +111,11 @@ impl RoundTimes {
     pub fn bound_written_time(self, stated_unix_millis: u64, first_round: Round) -> u64 {
         let is_possible = stated_unix_millis < self.get_start_millis(first_round.saturating_add(1));
         if is_possible { stated_unix_millis } else { self.get_start_millis(first_round) }
+    }
+
+    /// Returns whether the stated time of `setting` precedes the end of `round`.
+    pub fn is_stated_by_round(self, setting: TimerSetting, round: Round) -> bool {
+        setting.get_stated_millis() <= self.get_start_millis(round.saturating_add(1))
     }
 
     /// Returns the start of a setting that has left in `round`: its stated time if that is in this round or the previous one, and
@@ -138,14 +148,20 @@ impl SettingHistory {
         is_new
     }
 
+    /// Removes `setting`, which has never left the device.
+    pub fn remove_setting(&mut self, setting: TimerSetting) {
+        self.0.retain(|&(other, _)| other != setting);
+    }
+
     /// Returns the settings that have no start.
     pub fn list_undated_settings(&self) -> Vec<TimerSetting> {
         self.0.iter().filter(|(_, start)| start.is_none()).map(|&(setting, _)| setting).collect()
     }
 
-    /// Returns the changes before `setting`, oldest first. One counts as confirmed if it starts at its stated time.
-    pub fn list_earlier_settings(&self, setting: TimerSetting) -> Vec<TimerSetting> {
-        let earlier = self.0.iter().take_while(|&&(other, _)| other != setting).filter(|(other, _)| other.version > 0);
+    /// Returns the changes from `min_unix_millis` on that precede `setting`, oldest first. One counts as confirmed if it starts at its stated time.
+    pub fn list_earlier_settings(&self, setting: TimerSetting, min_unix_millis: u64) -> Vec<TimerSetting> {
+        let earlier = self.0.iter().take_while(|&&(other, _)| other != setting);
+        let earlier = earlier.filter(|(other, _)| other.version > 0 && other.get_stated_millis() >= min_unix_millis);
         let add_confirmation = |&(other, start): &(TimerSetting, Option<u64>)| TimerSetting {
             is_time_confirmed: start == Some(other.get_stated_millis()),
             ..other

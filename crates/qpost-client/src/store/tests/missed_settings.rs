@@ -114,6 +114,7 @@ fn receipt_in_a_full_cell_does_not_overtake_the_lifetime_of_its_text() {
     for later_change_count in [1, 15] {
         let (alice, bob) = create_online_pair();
         alice.change_setting_offline(bob.contact.id, Some(120), [20, 0]);
+        alice.send_message(&bob, "late notice", 80);
         let content = CompressedContent::from_text("text");
         bob.update_at([-18; 2], |records| {
             records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
@@ -166,6 +167,24 @@ fn group_text_after_two_unfetched_changes_has_the_second_lifetime() {
     for party in [writer, reader] {
         party.receive_group_setting(&group, first, UnreadSender(Some(owner.contact.id)));
         assert_eq!(party.receive_group_setting(&group, second, UnreadSender(None)), None, "L623");
+    }
+}
+
+#[test]
+fn shown_group_text_has_its_probable_lifetime_until_an_unread_cell_changes_that() {
+    for (second_seconds, expected_counts) in [(None, [0, 0]), (Some(Some(3600)), [1, 0]), (Some(None), [1, 1])] {
+        let (parties, group) = create_group_members();
+        let [owner, _, reader] = &parties;
+        let first = owner.change_setting_offline(group.id, Some(60), [4, 0]);
+        reader.update(|records| records.recover_timer_setting(group.id, first));
+        send_group_text(&parties, (&group, 1), 10, None);
+        run_call(reader.client.list_inbox(0));
+        if let Some(seconds) = second_seconds {
+            let second = owner.change_setting_offline(group.id, seconds, [2, 0]);
+            reader.receive_group_setting(&group, second, UnreadSender(Some(owner.contact.id)));
+        }
+        let counts = [2, 62].map(|minutes| reader.expire_messages(minutes).0);
+        assert_eq!(counts, expected_counts, "S732: second_seconds is {second_seconds:?}");
     }
 }
 

@@ -25,6 +25,7 @@ mod resends;
 mod restores;
 mod scale;
 mod sessions;
+mod setting_notices;
 mod timers;
 mod v1_conversations;
 

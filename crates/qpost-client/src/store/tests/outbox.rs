@@ -418,7 +418,7 @@ fn cleared_replaced_or_sent_draft_is_unreadable_and_keeps_the_conversation() {
 /// Releases up to 0.4.0 stored a draft under the key of its conversation.
 #[test]
 fn draft_of_an_earlier_release_outlasts_a_deletion_and_is_unreadable_once_cleared() {
-    for has_deletion in [false, true] {
+    for (has_deletion, is_sent) in [(false, false), (true, false), (false, true)] {
         let (alice, bob) = (Party::create(0), Party::create(1));
         ["deleted", "earlier"].into_iter().for_each(|text| alice.queue_message(&bob, text));
         alice.update(|records| records.insert_text(DRAFTS, (1, 0, 0), bob.contact.id, &"draft".to_owned()));
@@ -427,7 +427,13 @@ fn draft_of_an_earlier_release_outlasts_a_deletion_and_is_unreadable_once_cleare
             run_call(alice.client.delete_message(MessageReference::Outbox(0)));
         }
         assert_eq!(run_call(alice.client.get_draft(bob.contact.id)), "draft");
-        run_call(alice.client.store_draft(bob.contact.id, String::new()));
+        if is_sent {
+            alice.queue_message(&bob, "draft");
+            exchange_cells(&alice, &bob, 1..3);
+            assert_eq!(bob.list_texts(), ["deleted", "earlier", "draft"]);
+        } else {
+            run_call(alice.client.store_draft(bob.contact.id, String::new()));
+        }
         assert!(alice.update(|records| Ok(records.tables.decrypt_record(&old_record)?)).is_none(), "S721");
         assert_eq!(run_call(alice.client.search_messages("earlier", 9)).len(), 1);
     }
@@ -495,4 +501,23 @@ fn stranded_file_stays_saved_during_its_repetition_unless_that_is_lost() {
     assert_eq!(get_progress(), (MessageState::Resending, 1));
     exchange_cells(&alice, &bob, 5..40);
     assert!(bob.get_last_file().is_complete && alice.is_everything_read());
+}
+
+#[test]
+fn stranded_text_or_file_is_no_longer_saved_after_a_restart_of_the_network() {
+    for has_file in [false, true] {
+        let (alice, bob) = super::ratchets::create_answered_pair();
+        if has_file {
+            alice.queue_file(&bob, "map.pdf", &super::file_transfers::create_random_bytes(0, 3574));
+            alice.submit_cell(1, DELIVERED).unwrap();
+        } else {
+            alice.queue_message(&bob, "text");
+        }
+        alice.submit_cell(2, CellOutcome::Saved).unwrap();
+        let submission = SubmissionId { round: 2, client: alice.contact.id };
+        alice.update(|records| records.repeat_saved_parts(submission, bob.contact.id, true));
+        assert_eq!(alice.list_states(), [MessageState::Saved]);
+        alice.update(|records| records.resend_lost_messages(&alice.client.rounds.files, 9));
+        assert_eq!(alice.list_states(), [MessageState::Resending], "has_file is {has_file}");
+    }
 }

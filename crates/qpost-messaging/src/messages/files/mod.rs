@@ -166,12 +166,14 @@ impl Files {
         self.incoming.iter_transmissions_mut().for_each(|reply| *reply = Transmission::Queued);
     }
 
-    /// Queues everything again that can have been in a row from `first_lost_row` on.
+    /// Queues everything again that can have been in a row from `first_lost_row` on, or whose saved cell no longer waits.
     pub fn handle_rollback(&mut self, first_lost_row: u64) {
         // The answer tells which of the queued chunks the peer has nevertheless, and replaces a lost receipt.
         self.outgoing.queue_queries();
         let transmissions = self.outgoing.iter_transmissions_mut().chain(self.incoming.iter_transmissions_mut());
-        for transmission in transmissions.filter(|transmission| transmission.may_be_lost(first_lost_row)) {
+        for transmission in transmissions.filter(|transmission| {
+            transmission.may_be_lost(first_lost_row) || matches!(transmission, Transmission::Repeated(_))
+        }) {
             *transmission = Transmission::Queued;
         }
     }

@@ -74,7 +74,11 @@ impl Outgoing {
     pub fn handle_rollback(&mut self, first_lost_row: u64) -> Vec<Transition> {
         let first_lost_row = if is_rule_enabled!(KeepIntactDeliveries) { first_lost_row } else { 0 };
         let is_lost = |part: &Transmission| part.may_be_lost(first_lost_row);
-        self.requeue_messages(|_, message| message.parts.iter().any(is_lost) && is_rule_enabled!(ResendAfterRollback))
+        self.requeue_messages(|_, message| {
+            // No stranded cell waits across a restart.
+            let is_repeated = message.reported_stage == Stage::Saved && message.get_stage() < Stage::Saved;
+            (is_repeated || message.parts.iter().any(is_lost)) && is_rule_enabled!(ResendAfterRollback)
+        })
     }
 
     /// Returns the outbox identifiers of the messages that can have a delivered part in a row from `first_lost_row` on.

@@ -1,0 +1,42 @@
+//! The cancellation of the message that announces a new lifetime. Each later payload states that lifetime too, so removing the
+//! message alone would let the change take effect unannounced.
+
+use qpost_messaging::messages::CompressedContent;
+use qpost_protocol::ClientId;
+
+use super::timeline::MessageReference;
+use super::{OUTBOX_TEXTS, Readable, Records, Transaction};
+use crate::erasure::format_notice;
+use crate::error::{ClientError, Result};
+
+impl<Raw: Readable> Records<Raw> {
+    /// Returns whether sent message `outbox_id` is the notice of a new lifetime.
+    pub(super) fn is_setting_notice(&self, outbox_id: u64) -> Result<bool> {
+        let timer = self.find_message_timer(MessageReference::Outbox(outbox_id))?.filter(|timer| timer.is_change);
+        let notice = timer.map(|timer| format_notice(timer.lifetime_seconds));
+        Ok(notice.is_some() && notice == self.get_erasable(OUTBOX_TEXTS, (outbox_id, 0, 0))?)
+    }
+}
+
+impl Transaction<'_> {
+    /// Undoes the change of message `outbox_id` to `peer`, if that is a notice. Fails if the change can have left, or has a later message.
+    pub(super) fn undo_noticed_change(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
+        if !self.is_setting_notice(outbox_id)? {
+            return Ok(());
+        }
+        let is_last = self.list_sent_ids(peer, u64::MAX)?.first() == Some(&outbox_id);
+        let is_held = self.find_held_message(peer, outbox_id)?.is_some();
+        match is_last && !is_held && self.undo_own_change(peer, self.get_sent_setting(outbox_id)?)? {
+            true => Ok(()),
+            false => Err(ClientError::LifetimeInEffect(outbox_id)),
+        }
+    }
+
+    /// Queues a notice of the current setting for `peer`, because an earlier one was cancelled together with its predecessor.
+    pub(super) fn repeat_setting_notice(&mut self, peer: ClientId) -> Result<()> {
+        let (contact, setting) = (self.get_peer(peer)?.contact, self.get_timer_setting(peer)?);
+        let text = format_notice(setting.lifetime_seconds);
+        self.store_unmarked_setting(peer, setting)?;
+        self.queue_message_with_file(contact, text.clone(), &CompressedContent::from_text(&text), None).map(drop)
+    }
+}

@@ -1,0 +1,91 @@
+//! Changes of a lifetime whose notice is cancelled, or is lost with a restore.
+
+use super::erasure::create_timed_pair;
+use super::ratchets::restore_after_minutes;
+use super::timers::create_online_pair;
+use super::*;
+
+fn get_lifetimes(alice: &Party, bob: &Party) -> [Option<u32>; 2] {
+    [(alice, bob), (bob, alice)].map(|(party, peer)| run_call(party.client.get_lifetime_seconds(peer.contact.id)))
+}
+
+#[test]
+fn cancellation_of_a_notice_undoes_a_change_that_has_not_left() {
+    for (old_seconds, new_seconds) in [(None, Some(10)), (Some(3600), Some(10)), (Some(3600), None)] {
+        let (alice, bob) = if old_seconds.is_some() { create_timed_pair() } else { create_online_pair() };
+        let ids =
+            [new_seconds, Some(20)].map(|seconds| run_call(alice.client.set_lifetime_seconds(bob.contact.id, seconds)));
+        assert!(ids.into_iter().rev().all(|id| !run_call(alice.client.cancel_message(id))));
+        alice.receive_cell(&bob, &bob.send_message(&alice, "report", 101), None);
+        exchange_cells(&alice, &bob, 102..140);
+        assert_eq!(get_lifetimes(&alice, &bob), [old_seconds; 2], "L730");
+        assert_eq!([alice.list_lifetimes(&bob).pop(), bob.list_lifetimes(&alice).pop()], [Some(old_seconds); 2]);
+    }
+}
+
+#[test]
+fn cancellation_of_a_notice_is_refused_once_its_change_can_have_left() {
+    for cause in ["cell", "later text", "later change", "restore"] {
+        let (mut alice, bob) = create_online_pair();
+        let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+        match cause {
+            "cell" => _ = alice.submit_cell(100, CellOutcome::Failed),
+            "later text" => alice.queue_message(&bob, "text"),
+            "later change" => _ = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10))),
+            _ => alice = restore_after_minutes(&alice.write_backup(), 7, 1),
+        }
+        let result = alice.client.store.update(|records| records.cancel_messages(id, true));
+        assert!(result.is_err_and(|error| error.to_string().contains("qpost disappear")), "L730: {cause}");
+        assert_eq!(get_lifetimes(&alice, &bob)[0], Some(10));
+    }
+}
+
+#[test]
+fn text_is_cancellable_with_a_later_notice_which_is_then_queued_again() {
+    let (alice, bob) = create_online_pair();
+    alice.queue_message(&bob, "cancelled");
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+    alice.submit_cell(100, CellOutcome::Failed).unwrap();
+    run_call(alice.client.cancel_messages(0, true));
+    exchange_cells(&alice, &bob, 101..110);
+    assert_eq!(bob.list_texts(), [crate::erasure::format_notice(Some(10))], "L730");
+}
+
+#[test]
+fn restored_client_drops_a_lifetime_that_has_ended_before_its_restore() {
+    for (backup_seconds, change_minute, expected) in
+        [(None, -5, None), (Some(3600), -5, Some(3600)), (None, 5, Some(10))]
+    {
+        let (alice, bob) = create_online_pair();
+        bob.update_at([-20; 2], |records| records.change_timer_setting(alice.contact.id, backup_seconds));
+        alice.receive_cell(&bob, &bob.send_message(&alice, "notice", 80), None);
+        let backup = alice.write_backup();
+        bob.update_at([-10; 2], |records| records.change_timer_setting(alice.contact.id, Some(10)));
+        let old_cell = bob.send_message(&alice, "password", 90);
+        let alice = restore_after_minutes(&backup, 7, 0);
+        alice.submit_cell(100, CellOutcome::Failed);
+        alice.receive_cell(&bob, &old_cell, None);
+        assert_eq!(get_lifetimes(&alice, &bob), [Some(10); 2]);
+        bob.update_at([change_minute; 2], |records| records.change_timer_setting(alice.contact.id, None));
+        alice.queue_message(&bob, "text");
+        exchange_cells(&alice, &bob, 106..150);
+        assert_eq!(get_lifetimes(&alice, &bob), [expected, None], "L731: change_minute is {change_minute}");
+    }
+}
+
+#[test]
+fn receipt_fits_beside_a_full_chunk_after_many_confirmed_changes() {
+    let (alice, bob) = create_online_pair();
+    for index in 0..15 {
+        alice.update_at([index - 20; 2], |records| {
+            records.change_timer_setting(bob.contact.id, Some(3600 + index as u32))
+        });
+    }
+    alice.receive_cell(&bob, &bob.send_message(&alice, "text", 100), None);
+    let text = create_random_text(0, 12_000);
+    alice.update(|records| {
+        records.queue_message(bob.contact.clone(), text.clone(), &CompressedContent::from_text(&text))
+    });
+    bob.receive_cell(&alice, &alice.submit_cell(101, DELIVERED).unwrap(), None);
+    assert!(bob.is_everything_read());
+}
