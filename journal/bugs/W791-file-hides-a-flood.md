@@ -10,3 +10,5 @@
 imitated a deletion. It now supplies the fetched ones, and the second test has the deletion.
 
 **Cost.** One small record per round and sender of a file. Chunks that 0.4.0 fetched in the last 64 rounds before the upgrade are not exempt.
+
+A second model found the changed test as strict. It noted that a changed client can add an empty chunk to each cell of text. Such a client could as well flood with real files.

@@ -8,4 +8,4 @@
 
 **Test.** `sender_of_a_long_text_and_a_photo_is_no_flooder`.
 
-**Cost.** After an absence, a burst of under 312 valid cells is named once 20 are read, instead of 12.
+**Cost.** After an absence, a burst of under 312 short texts is named once 20 are read, instead of 12.

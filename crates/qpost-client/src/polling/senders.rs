@@ -32,6 +32,9 @@ pub(super) struct SenderRecords {
     /// By client with many recent cells, the finished ones that belonged to files.
     #[serde(skip)]
     file_cell_counts: BTreeMap<ClientId, u32>,
+    /// By the same clients, the parts that their incomplete texts lack.
+    #[serde(skip)]
+    missing_part_counts: BTreeMap<ClientId, u32>,
 }
 
 impl SenderRecords {
@@ -80,6 +83,13 @@ impl Backlog {
         Ok(())
     }
 
+    /// Records the parts that the texts lack of each client that [`Self::update_senders`] has found with many cells.
+    pub fn update_missing_parts(&mut self, count_missing_parts: impl Fn(ClientId) -> Result<u32>) -> Result<()> {
+        let counts = self.senders.file_cell_counts.keys().map(|&id| Ok((id, count_missing_parts(id)?)));
+        self.senders.missing_part_counts = counts.collect::<Result<_>>()?;
+        Ok(())
+    }
+
     /// Determines the mailboxes that flood in `round`.
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
@@ -89,10 +99,13 @@ impl Backlog {
         let get_count = |counts: &BTreeMap<_, u32>, owner| counts.get(&owner).copied().unwrap_or(0);
         let get_file_count =
             |owner: Option<_>| *owner.and_then(|id| self.senders.file_cell_counts.get(&id)).unwrap_or(&0);
-        // It presumes that unread cells belong to files.
-        let count_other_cells = |owner, total: u32| {
+        // It presumes that unread cells belong to files, except as many as the incomplete texts lack.
+        let count_other_cells = |owner: Option<_>, total: u32| {
             let finished_count = get_count(&finished_counts, owner);
-            finished_count.saturating_sub(get_file_count(owner)) + total.saturating_sub(finished_count + MAX_FILE_CELLS)
+            let missing_count = *owner.and_then(|id| self.senders.missing_part_counts.get(&id)).unwrap_or(&0);
+            let unread_count = total.saturating_sub(finished_count);
+            let unread_file_count = unread_count.saturating_sub(missing_count).min(MAX_FILE_CELLS);
+            total - unread_file_count - get_file_count(owner).min(finished_count)
         };
         // A group of similar flooders gets that presumption only after a chunk, since each has few polls.
         let count_group_cells =

@@ -174,7 +174,8 @@ impl Reader {
         }
         let find_owner_id =
             |mailbox| Ok(find_owner(records, &self.files.open_directory()?, mailbox)?.map(|owner| owner.id));
-        self.backlog.update_senders(round, find_owner_id, |owner| records.count_file_cells(owner, round))
+        self.backlog.update_senders(round, find_owner_id, |owner| records.count_file_cells(owner, round))?;
+        self.backlog.update_missing_parts(|owner| records.count_missing_parts(owner, round))
     }
 
     /// Stops waiting for the mailboxes that the complete directory lacks. Nobody can address them.

@@ -28,6 +28,12 @@ impl<Raw: Readable> Records<Raw> {
         Ok(backlog)
     }
 
+    /// Returns the missing parts of the texts of which one was fetched from `peer` shortly before `round`.
+    pub fn count_missing_parts(&self, peer: ClientId, round: Round) -> Result<u32> {
+        let first_round = round.saturating_sub(RECENT_ROUNDS - 1);
+        Ok(self.find_peer(peer)?.map_or(0, |peer| peer.conversation.incoming.count_missing_parts(first_round)))
+    }
+
     /// Returns the cells of files that were fetched from `peer` shortly before `round`.
     pub fn count_file_cells(&self, peer: ClientId, round: Round) -> Result<u32> {
         let keys = (round.saturating_sub(RECENT_ROUNDS - 1), 0, 0)..=(round.saturating_add(RECENT_ROUNDS), 0, 0);

@@ -259,3 +259,18 @@ fn sender_of_a_long_text_and_a_photo_is_no_flooder() {
     }
     assert!(model.unread.is_empty());
 }
+
+#[test]
+fn sender_is_named_once_its_incomplete_texts_have_20_cells() {
+    for (text_cell_count, expected) in [(19, false), (20, true)] {
+        let mut model = return_after_flood(256, &[], 256, 10);
+        while model.unread.len() == 256 {
+            model.run_round(0);
+        }
+        let missing_count = text_cell_count - (256 - model.unread.len() as u32);
+        model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(0)).unwrap();
+        model.backlog.update_missing_parts(|_| Ok(missing_count)).unwrap();
+        model.backlog.record_floods(model.inputs.round);
+        assert_eq!(model.backlog.list_flooders().len(), usize::from(expected), "W799");
+    }
+}

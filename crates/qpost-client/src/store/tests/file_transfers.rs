@@ -387,3 +387,14 @@ fn recent_cells_of_files_exclude_texts_and_outlast_a_deletion() {
     assert_eq!([20, 76, 78].map(|round| count_cells(alice.contact.id, round)), [13, 2, 0]);
     assert_eq!(count_cells(bob.contact.id, 20), 0);
 }
+
+#[test]
+fn missing_parts_are_those_of_recent_incomplete_texts() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, &qpost_fixtures::create_random_text(0, 40_000));
+    transfer_cells(&alice, &bob, 1..3);
+    let count_parts = |round| bob.update(|records| records.count_missing_parts(alice.contact.id, round));
+    let counts = [3, 70].map(count_parts);
+    assert_eq!(counts, [transfer_cells(&alice, &bob, 3..30).len() as u32, 0]);
+    assert!(counts[0] > 0 && count_parts(30) == 0);
+}
