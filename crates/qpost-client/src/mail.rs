@@ -182,8 +182,8 @@ impl Client {
     async fn follow_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
         let list_inbox = move |client: &Client| {
             let (messages, needs_record) = client.store.read(|records| {
-                let messages = records.filter_inbox(&filter)?;
-                records.is_listing_recorded(&filter, &messages).map(|is_recorded| (messages, !is_recorded))
+                let listing = records.load_listing(&filter)?;
+                records.is_listing_recorded(&filter, &listing).map(|is_recorded| (listing.messages, !is_recorded))
             })?;
             if !needs_record {
                 return Ok(messages);

@@ -42,6 +42,14 @@ pub struct InboxFilter {
     pub is_peek: bool,
 }
 
+/// The messages that a filter selects.
+pub struct InboxListing {
+    /// Those that no block hides, in reading order.
+    pub messages: Vec<InboxMessage>,
+    /// The sender and the index of each other one that precedes the last of those, in descending order.
+    pub(super) hidden_messages: Vec<(ClientId, u64)>,
+}
+
 impl InboxFilter {
     /// Returns whether it selects every message from `start_index` on.
     pub(super) fn selects_all(&self) -> bool {
@@ -75,13 +83,12 @@ impl<Raw: Readable> Records<Raw> {
         self.get_erasable(INBOX, (index, 0, 0))?.map(|record| self.load_inbox_message(record)).transpose()
     }
 
-    /// Returns whether a block hides `record`. A group's conversation keeps showing the texts that preceded the block.
-    pub(super) fn is_hidden(&self, record: &InboxRecord) -> Result<bool> {
-        Ok(self.get_peer_state(record.from_id)?.is_blocked && self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_none())
-    }
-
     /// Returns the messages that `filter` selects, except the direct ones of blocked contacts, in reading order.
     pub fn filter_inbox(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
+        Ok(self.load_listing(filter)?.messages)
+    }
+
+    pub fn load_listing(&self, filter: &InboxFilter) -> Result<InboxListing> {
         let erasables: Box<dyn Iterator<Item = Result<_>>> = if filter.is_unread {
             let unread_indices = BTreeSet::from_iter(self.list_unread_entries()?.into_iter().map(|entry| entry.index));
             let indices = unread_indices.into_iter().rev().take_while(|&index| index >= filter.start_index);
@@ -90,18 +97,26 @@ impl<Raw: Readable> Records<Raw> {
             let erasables = self.tables.iter_values(INBOX, (filter.start_index, 0, 0)..=*ALL_KEYS.end())?;
             Box::new(erasables.rev().map(|erasable| erasable.map_err(ClientError::from)))
         };
-        let (senders, mut messages) = (SearchQuery::new(&filter.from), Vec::new());
+        let (senders, mut messages, mut hidden_messages) = (SearchQuery::new(&filter.from), Vec::new(), Vec::new());
         for erasable in erasables {
             if filter.limit == Some(messages.len()) {
                 break;
             }
             let record = self.decrypt_text(&erasable?)?;
-            if senders.matches_text(&record.from) && !self.is_hidden(&record)? {
+            if !senders.matches_text(&record.from) {
+                continue;
+            }
+            // A group's conversation keeps showing the texts that preceded the block.
+            if !self.get_peer_state(record.from_id)?.is_blocked
+                || self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_some()
+            {
                 messages.push(self.load_inbox_message(record)?);
+            } else if !messages.is_empty() {
+                hidden_messages.push((record.from_id, record.index));
             }
         }
         messages.reverse();
-        Ok(messages)
+        Ok(InboxListing { messages, hidden_messages })
     }
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::approvals::FIRST_HIDDEN_INDICES;
 use super::chunks::StoredChunk;
 use super::groups::INBOX_GROUPS;
+use super::inbox_listing::InboxListing;
 use super::task_index::{Peer, Task};
 use super::timeline::MessageReference;
 use super::{
@@ -51,19 +52,19 @@ impl<Raw: Readable> Records<Raw> {
         self.filter_inbox(&InboxFilter { start_index, ..InboxFilter::default() })
     }
 
-    /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for `messages`, the list of `filter`.
-    pub fn is_listing_recorded(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<bool> {
-        Ok(self.get_passed_end_index(filter, messages)? <= self.get_listed_end_index()?
-            && self.find_passed_indices(filter, messages)?.is_empty())
+    /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for the `listing` of `filter`.
+    pub fn is_listing_recorded(&self, filter: &InboxFilter, listing: &InboxListing) -> Result<bool> {
+        Ok(self.get_passed_end_index(filter, &listing.messages)? <= self.get_listed_end_index()?
+            && self.find_passed_indices(filter, listing)?.is_empty())
     }
 
     /// Like [`Self::filter_inbox`], but a follower's list ends before a hidden message that an unblocking would not list again.
     pub fn list_inbox_without_record(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
-        let mut messages = self.filter_inbox(filter)?;
+        let mut listing = self.load_listing(filter)?;
         let end_index =
-            self.find_passed_indices(filter, &messages)?.into_values().min().filter(|_| filter.start_index > 0);
-        messages.retain(|message| end_index.is_none_or(|end_index| message.index < end_index));
-        Ok(messages)
+            self.find_passed_indices(filter, &listing)?.into_values().min().filter(|_| filter.start_index > 0);
+        listing.messages.retain(|message| end_index.is_none_or(|end_index| message.index < end_index));
+        Ok(listing.messages)
     }
 
     /// Returns the number of messages that wait for an earlier one, without those of blocked contacts.
@@ -88,25 +89,15 @@ impl<Raw: Readable> Records<Raw> {
         Ok(end_index.min(self.get_single(COUNTERS)?.next_inbox_index))
     }
 
-    /// Returns by peer the first hidden index that `messages` passes, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
+    /// Returns by peer the first hidden index that `listing` passes, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
     /// index 0 need not be a follower's, so it counts only for the messages that were never listed.
-    fn find_passed_indices(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<BTreeMap<ClientId, u64>> {
-        let mut next_index = match filter.start_index {
-            0 if filter.selects_all() => self.get_listed_end_index()?,
-            0 => return Ok(BTreeMap::new()),
-            start_index => start_index,
-        };
+    fn find_passed_indices(&self, filter: &InboxFilter, listing: &InboxListing) -> Result<BTreeMap<ClientId, u64>> {
+        let start_index = if filter.start_index == 0 { self.get_listed_end_index()? } else { filter.start_index };
         let mut indices = BTreeMap::new();
-        for &InboxMessage { index: listed_index, .. } in messages {
-            if next_index < listed_index {
-                for record in self.list_erasable(INBOX, (next_index, 0, 0)..=(listed_index - 1, 0, 0))? {
-                    let first_index = self.get(FIRST_HIDDEN_INDICES, (record.from_id.0.into(), 0, 0))?;
-                    if self.is_hidden(&record)? && first_index.is_none_or(|first| record.index < first) {
-                        indices.entry(record.from_id).or_insert(record.index);
-                    }
-                }
+        for &(peer, index) in listing.hidden_messages.iter().take_while(|&&(_, index)| index >= start_index) {
+            if self.get(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0))?.is_none_or(|first| index < first) {
+                indices.insert(peer, index);
             }
-            next_index = next_index.max(listed_index + 1);
         }
         Ok(indices)
     }
@@ -115,15 +106,15 @@ impl<Raw: Readable> Records<Raw> {
 impl Transaction<'_> {
     /// Like [`Self::filter_inbox`], but records which hidden messages an unblocking must list again.
     pub fn record_inbox_listing(&mut self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
-        let messages = self.filter_inbox(filter)?;
-        for (peer, index) in self.find_passed_indices(filter, &messages)? {
+        let listing = self.load_listing(filter)?;
+        for (peer, index) in self.find_passed_indices(filter, &listing)? {
             self.insert(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0), &index)?;
         }
-        let end_index = self.get_passed_end_index(filter, &messages)?;
+        let end_index = self.get_passed_end_index(filter, &listing.messages)?;
         if end_index > self.get_listed_end_index()? {
             self.insert(LISTED_END_INDEX, SINGLE_KEY, &end_index)?;
         }
-        Ok(messages)
+        Ok(listing.messages)
     }
 
     /// Returns the watermark of the deferred cells.

@@ -157,3 +157,19 @@ fn first_unread_position_is_that_of_an_existing_message() {
     alice.receive_cell(&bob, &bob.send_message(&alice, "unread", 1), None);
     assert_eq!(run_call(alice.client.list_conversations())[0].first_unread_position, 2, "W797");
 }
+
+#[test]
+fn follower_of_one_sender_makes_no_other_follower_repeat_a_message() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    let mut filters = ["client2", ""].map(|from| InboxFilter { from: from.into(), ..InboxFilter::default() });
+    let mut poll_followers = || filters.each_mut().map(|filter| poll_texts(&alice, filter));
+    for (round, sender, text) in [(0, &carol, "a"), (1, &bob, "b")] {
+        alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+    }
+    assert_eq!(poll_followers(), ["a", "ab"]);
+    alice.update(|records| records.set_blocked(&bob.contact, true));
+    alice.receive_cell(&carol, &carol.send_message(&alice, "c", 2), None);
+    assert_eq!(poll_followers(), ["c", "c"]);
+    alice.update(|records| records.set_blocked(&bob.contact, false));
+    assert_eq!(poll_followers(), ["", ""], "W795");
+}

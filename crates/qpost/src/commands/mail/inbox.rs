@@ -188,14 +188,10 @@ fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFi
     if client.get_status()?.network.is_none() {
         print_remark("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
-    // Otherwise a limit that selects no message would not advance the filter.
-    let end_index = match filter.limit {
-        Some(_) => client
-            .filter_inbox(InboxFilter { limit: Some(1), is_peek: true, ..InboxFilter::default() })?
-            .pop()
-            .map(|last| last.index + 1),
-        None => None,
-    };
+    // Otherwise a filter that selects no message would not advance.
+    let last_message =
+        client.filter_inbox(InboxFilter { limit: Some(1), is_peek: true, ..InboxFilter::default() })?.pop();
+    let end_index = last_message.map(|last| last.index + 1);
     loop {
         let entries = read_inbox(client, senders, &mut filter)?;
         let start_index = filter.start_index.max(end_index.unwrap_or(0));
