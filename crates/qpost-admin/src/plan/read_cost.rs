@@ -9,7 +9,7 @@ use qpost_protocol::parameters::{
     BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, derive_partition_count, get_degree, get_expansion_lanes,
 };
 use qpost_protocol::poll::{
-    FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, ROUTINE_BUDGET_DIVISOR, get_long_budget,
+    FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, get_long_budget, get_routine_budget,
 };
 use qpost_protocol::window::{Depth, PageWindow, Window};
 use qpost_rounds::CANARY_PERIOD;
@@ -101,12 +101,7 @@ pub(super) fn list_fetches(
         (mailbox_only, permanent_count - poll_count - full_count),
     ];
     let mut fetches = Vec::from_iter(fetches.chain(common_fetches));
-    add_routine_sweeps(
-        &mut fetches,
-        (scheme, repliers),
-        row_count,
-        get_long_budget(parameters) / ROUTINE_BUDGET_DIVISOR,
-    );
+    add_routine_sweeps(&mut fetches, (scheme, repliers), row_count, get_routine_budget(get_long_budget(parameters)));
     fetches.retain(|&(_, count)| count > 0);
     fetches
 }

@@ -29,12 +29,15 @@ pub const IDLE_NICENESS: u8 = u8::MAX - 1;
 const IDLE_BUDGET_DIVISOR: u64 = 4;
 /// The niceness of a routine sweep, which is last, and has a part of its own.
 pub const ROUTINE_NICENESS: u8 = u8::MAX;
-/// The budget divided by that part, which includes all other fetches.
-pub const ROUTINE_BUDGET_DIVISOR: u64 = 2;
 
 /// The batch budget exceeds one batch per mailbox by this fraction, and by [`MIN_SPARE_BATCHES`], for unscheduled polls.
 const SPARE_BATCH_DIVISOR: usize = 8;
 const MIN_SPARE_BATCHES: usize = 256;
+
+/// Returns the part of the `budget` of long fetches within which routine sweeps are admitted. It includes all other fetches.
+pub fn get_routine_budget(budget: u64) -> u64 {
+    budget - budget / 4
+}
 
 /// What a header states for admission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,14 +85,14 @@ impl From<PriorityLimit> for [u8; 8] {
 impl PriorityLimit {
     /// Returns the limit under which `requests` fit `budget`, less a sixteenth for the fetches that differ from their request.
     /// It admits at least one. Those of [`IDLE_NICENESS`] only fill what the others leave of a quarter of `budget`. If all of
-    /// them fit, those of [`ROUTINE_NICENESS`] fill it to half.
+    /// them fit, those of [`ROUTINE_NICENESS`] fill it to [`get_routine_budget`].
     pub fn from_requests(requests: impl IntoIterator<Item = Demand>, budget: u64) -> Self {
         let mut used_budget = 0_u64;
         let first_refused = sort_demands(requests).into_iter().find(|(_, demand)| {
             let is_first = used_budget == 0;
             used_budget = used_budget.saturating_add(demand.cost);
             let max_budget = match demand.niceness {
-                ROUTINE_NICENESS => budget / ROUTINE_BUDGET_DIVISOR,
+                ROUTINE_NICENESS => get_routine_budget(budget),
                 IDLE_NICENESS => budget / IDLE_BUDGET_DIVISOR,
                 _ => budget - budget / 16,
             };
@@ -289,14 +292,14 @@ mod tests {
     }
 
     #[test]
-    fn routine_sweeps_get_only_what_the_other_sweeps_leave_of_half_of_the_budget() {
-        let mut demands = create_demands(0, &[100; 30]);
+    fn routine_sweeps_get_only_what_the_other_sweeps_leave_of_three_quarters_of_the_budget() {
+        let mut demands = create_demands(0, &[100; 40]);
         for (index, demand) in demands.iter_mut().enumerate() {
             demand.niceness = if index < 7 { IDLE_NICENESS } else { ROUTINE_NICENESS };
         }
         let limit = PriorityLimit::from_requests(demands.clone(), 4000);
         let count_admitted = |demands: &[Demand]| demands.iter().filter(|&&demand| limit.admits_demand(demand)).count();
-        assert_eq!([count_admitted(&demands[..7]), count_admitted(&demands[7..])], [7, 13]);
+        assert_eq!([count_admitted(&demands[..7]), count_admitted(&demands[7..])], [7, 23]);
     }
 
     #[test]

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 pub use self::admission::{
-    Demand, IDLE_NICENESS, LongRequest, PriorityLimit, ROUTINE_BUDGET_DIVISOR, ROUTINE_NICENESS, SELECTOR_ELEMENT_COST,
-    get_answer_rank, get_batch_budget, get_long_budget, select_deferred_fetches, select_excess_fetches,
+    Demand, IDLE_NICENESS, LongRequest, PriorityLimit, ROUTINE_NICENESS, SELECTOR_ELEMENT_COST, get_answer_rank,
+    get_batch_budget, get_long_budget, get_routine_budget, select_deferred_fetches, select_excess_fetches,
 };
 pub use self::gateways::list_gateways;
 pub(crate) use self::scheme::MIN_SHORT_SELECTOR_LENGTH;

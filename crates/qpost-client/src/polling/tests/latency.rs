@@ -303,6 +303,18 @@ fn one_mailbox_reads_a_burst_of_10000() {
     assert_eq!(read_burst(10_000, 50, 0.001, 0).1, 0, "cells expired although the fixed rate suffices");
 }
 
+/// `qpost plan` keeps rows for 10,862 rounds, in which the fixed rate reads 65,172 cells.
+#[test]
+fn one_mailbox_reads_a_burst_of_50000() {
+    let network = ModelNetwork { retention_rounds: 10_862, ..create_network(ROWS_PER_ROUND) };
+    let mut model = Model::join_network(network, 1, 23_078, 2);
+    model.skip_stored_rows();
+    model.loss_probability = 0.01;
+    (0..250).for_each(|_| _ = model.run_round(200));
+    model.finish_reading();
+    assert_eq!(model.unread.len(), 0, "cells expired although the fixed rate suffices");
+}
+
 #[test]
 fn one_mailbox_reads_a_burst_of_5000_although_a_fifth_of_the_replies_are_dropped() {
     assert_eq!([0, 1].map(|seed| read_burst(5000, 100, 0.2, seed).1), [0; 2]);
