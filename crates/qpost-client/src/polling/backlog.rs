@@ -9,6 +9,7 @@ use qpost_field::Fp;
 use qpost_messaging::Watermark;
 use qpost_protocol::legacy::IndexEntry;
 use qpost_protocol::lineage::Lineage;
+use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
@@ -201,6 +202,10 @@ impl Backlog {
         let row = key.position.row;
         let round = self.cells.iter(row..row + 1).find(|(other, _)| **other == key).and_then(|(_, cell)| cell.round);
         let end_row = self.versions.range(row + 1..).next().map_or(u64::MAX, |(&version, _)| version);
+        // An absence has no versions, but a commit cannot have `key` and this many further cells of its mailbox.
+        let mut later_cells = (self.cells.iter(row + 1..end_row))
+            .filter(|(other, cell)| key.sender.is_some() && other.sender == key.sender && cell.round.is_some());
+        let end_row = later_cells.nth(MAX_SENDER_SUBMISSIONS - 1).map_or(end_row, |(other, _)| other.position.row);
         let cells = self
             .cells
             .iter(row..end_row)

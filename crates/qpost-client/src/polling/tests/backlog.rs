@@ -251,6 +251,17 @@ fn overflow_long_before_the_ordinary_window_is_read() {
 }
 
 #[test]
+fn cell_of_a_sender_that_is_still_searched_waits_only_for_the_rows_before_its_third_later_cell() {
+    let (mut backlog, positions) = (Backlog::default(), (0..600).map(Position::from_linear_index));
+    backlog.apply_reading(ClientId(0), create_reading(positions, 0..50));
+    let last_rows = [3, 4, 5, 9].map(|row| {
+        backlog.cells.insert(create_cell(row), Some(row));
+        backlog.find_last_commit_row(CELL, |sender| sender == ClientId(5))
+    });
+    assert_eq!(last_rows, [49, 49, 49, 8]);
+}
+
+#[test]
 fn cell_waits_for_no_cell_of_a_later_commit_or_another_sender() {
     let mut backlog = create_backlog();
     backlog.add_cells([99, 100, 150].map(create_cell));
