@@ -250,6 +250,7 @@ impl Gap {
             self.has_residuals &= other.has_residuals;
             self.found_cells.append(&mut other.found_cells);
             self.readings.merge_readings(&mut other.readings, [&self.lines, &other.lines]);
+            self.tag_samples.merge_samples(&mut other.tag_samples);
             other.tag_matches.iter().for_each(|(sender, line)| self.tag_matches.insert(sender, line));
         } else {
             self.evidence = self.evidence.max(other.evidence).min(Evidence::Partial);

@@ -42,6 +42,11 @@ impl TagSamples {
         sample.match_count = sample.match_count.saturating_add(match_count as u32);
     }
 
+    /// Takes the samples of `other`, which replace its own in the one block that both can have.
+    pub fn merge_samples(&mut self, other: &mut Self) {
+        self.0.append(&mut other.0);
+    }
+
     /// Returns a function from each of a search's `block_count` blocks to its priority.
     pub fn rank_blocks(&self, block_count: u64) -> impl Fn(u64) -> BlockPriority {
         let mean_density = self.0.values().map(Sample::compute_density).sum::<f64>() / block_count.max(1) as f64;

@@ -251,6 +251,30 @@ fn overflow_long_before_the_ordinary_window_is_read() {
 }
 
 #[test]
+fn partition_resolves_an_overflow_after_a_merge_of_the_partitions_a_reset_or_a_rollback() {
+    let create_range_reading = |cell_rows: std::ops::Range<u64>, rows| {
+        create_reading((12 * cell_rows.start..12 * cell_rows.end).map(Position::from_linear_index), rows).unwrap()
+    };
+    let create_partition_reading = |rows: std::ops::Range<u64>, partition_rows| MailboxReading {
+        partition: Some((1, create_range_reading(partition_rows, 0..0).sums)),
+        ..create_range_reading(rows.clone(), rows)
+    };
+    for event in ["merge", "reset", "rollback"] {
+        let mut backlog = Backlog::default();
+        backlog.apply_reading(ClientId(0), Some(create_partition_reading(0..25, 0..25)));
+        match event {
+            "merge" => _ = backlog.apply_reading(ClientId(0), Some(create_range_reading(0..25, 0..25))),
+            "rollback" => backlog.truncate_rows(10),
+            _ => {}
+        }
+        // The partition's difference to its first reading would have too many terms.
+        let first_row = if event == "reset" { 25 } else { 0 };
+        backlog.apply_reading(ClientId(0), Some(create_partition_reading(first_row..75, 35..75)));
+        assert_eq!((backlog.has_gaps(), backlog.cells.len()), (false, 900), "event is {event}");
+    }
+}
+
+#[test]
 fn cell_of_a_sender_that_is_still_searched_waits_only_for_the_rows_before_its_third_later_cell() {
     let (mut backlog, positions) = (Backlog::default(), (0..600).map(Position::from_linear_index));
     backlog.apply_reading(ClientId(0), create_reading(positions, 0..50));

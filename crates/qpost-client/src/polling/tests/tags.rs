@@ -71,6 +71,12 @@ fn none_of_3500_cells_of_strangers_expires_after_3_days_among_50000_clients() {
 }
 
 #[test]
+#[should_panic(expected = "L14")]
+fn none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients_without_partitions() {
+    assert_no_expiry(ModelNetwork { partition_count: 1, ..create_large_network() }, 3 * DAY_ROUNDS, 700, 0.0);
+}
+
+#[test]
 fn burst_of_one_commit_is_located_by_samples_after_3_days_among_50000_clients() {
     let mut model = Model::join_network(create_large_network(), 1, 2 * RETENTION_ROUNDS, 1);
     model.skip_stored_rows();
