@@ -187,7 +187,7 @@ model, with 1% of the fetches lost and one seed each.
 | 700 in one commit | 662, with partitions alone | 0 | 1,928 |
 | 6,000 in six hours | Not run | 0 | 6,548 |
 
-**Partitions.** The proof above shows that the servers must keep more about an absent client. They now keep
+**Partitions.** The proof above shows that, from 25,000 cells on, the servers must keep more about an absent client. No other fix was found for fewer. They now keep
 [seven sets of sums](../../docs/protocol/sender-table.md#partitions), and each commit delivers to one. The product of the delivery thus stays the same, and
 the others need only a linear reshare. They are part of the one result of a commit, so tags, recovery and restarts cover them. A mailbox of 0.4.0 becomes
 the first partition, and a client's snapshot only gains elements, so no stored format has a new version.
@@ -203,7 +203,7 @@ instead of 1,271.
 `burst_of_one_commit_is_located_by_samples_after_3_days_among_50000_clients` and `consecutive_gaps_keep_their_sums_when_they_are_merged`. The tests in
 the files `partitions.rs` of `qpost-mpc` and `qpost-server` force partitions on small networks. No network with partitions has run on real processes.
 
-**Cost.** It is calculated by `qpost plan`. Networks of up to 6,552 clients pay nothing. The others store and fsync seven times the shares of the
+**Cost.** It is calculated by `qpost plan`. Networks of up to 6,552 clients, and those with too few servers, pay and gain nothing. The others store and fsync seven times the shares of the
 mailboxes, which is 10 MB per server with 1,000 servers and 50,000 clients. A client's backlog grows by 35 KB per mailbox.
 
 | servers, clients | MB per server and round | with narrow lanes | KB per client and round |
@@ -225,3 +225,28 @@ A failed attempt causes 64 rounds with narrow lanes, so such a network needs tha
 
 The bound of the search now applies only to networks without partitions. With seven, B is 272,118 bits, and the bound exceeds the fixed rate. No
 proof covers their backlogs from 3,400 cells on.
+
+A further model reviewed the client's part. It found no loss and no dependence on mail, and these weaknesses:
+
+- A partition that does not decode is dropped, although the search could complete it. Its difference also includes up to 28 rounds on each side of the absence.
+- After an upgrade, a rollback, or a merge and a new split within one absence, a partition's previous reading is zero or stale. A term can then be negative, or
+  the sum of two cells. That costs a junk poll and the search of one sender, whose residual stays nonzero. It was not changed.
+- Colluders can make blocks dense, and so take the search from the oldest lines. They could always add cells to it.
+
+## More routine sweeps
+
+A model raised their part of the long budget from a half to three quarters. The table has the expired cells of one burst among 5,000 clients, with rows kept for
+10,862 rounds. Each number is one seed.
+
+| part of the budget | 50,000 at 200 per round | 52,000 and 53,000 | 55,000 | 58,000 at 100 per round | 60,000 |
+|---|---|---|---|---|---|
+| A half | 1, 8 | | 324 | 189 | |
+| **Three quarters** | 0, 0, 0 | 4 and 1 | 70 | 16 | |
+| All | | | | | 32 |
+
+Even the whole budget does not reach the fixed rate of 65,172, and it would leave no short fetch. No proof shows that the rest must expire.
+
+**Test.** `one_mailbox_reads_a_burst_of_50000`. The test of the admission now expects 23 of 33 routine sweeps instead of 13 of 23.
+
+**Cost.** By `qpost plan`, a server of the reference network sends 24.3 MB per round instead of 23.1 once its dropbox is full, and its long scans take half as
+much time again. The costs of the partitions above precede this change.
