@@ -30,7 +30,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
-- **Mail**
 - **Restarts**
   - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
     (`restart_of_a_selected_minority_keeps_the_rows_from_before_the_split`). By the code, a survivor's rows count only if it has them in the selected part's code.

@@ -187,6 +187,8 @@ model, with 1% of the fetches lost and one seed each.
 | 700 in one commit | 662, with partitions alone | 0 | 1,928 |
 | 6,000 in six hours | Not run | 0 | 6,548 |
 
+`qpost-lab model-reading` lost none of 3,200 such cells in 5 trials, and none of 5 online bursts of 10,000, of which 2 expired before.
+
 **Partitions.** The proof above shows that, from 25,000 cells on, the servers must keep more about an absent client. No other fix was found for fewer. They now keep
 [seven sets of sums](../../docs/protocol/sender-table.md#partitions), and each commit delivers to one. The product of the delivery thus stays the same, and
 the others need only a linear reshare. They are part of the one result of a commit, so tags, recovery and restarts cover them. A mailbox of 0.4.0 becomes
