@@ -8,7 +8,7 @@ rounds, and had to wait for the last, which took 58 to 110. Nothing was lost.
 the sender was still searched, the commit thus seemed to last until the return.
 
 **Fix.** A commit has at most three cells of a mailbox, so it ends before the row of the third later one. That leaves 3 of the 20 seeds, in which fewer
-later cells were known.
+later cells were known. Another model reviewed it without an objection.
 
 **Test.** `cell_of_a_sender_that_is_still_searched_waits_only_for_the_rows_before_its_third_later_cell`. The run on real processes was not repeated.
 

@@ -249,6 +249,7 @@ A model raised their part of the long budget from a half to three quarters. The 
 Even the whole budget does not reach the fixed rate of 65,172, and it would leave no short fetch. No proof shows that the rest must expire.
 
 **Test.** `one_mailbox_reads_a_burst_of_50000`. The test of the admission now expects 23 of 33 routine sweeps instead of 13 of 23.
+Another model reviewed the change and that test without an objection.
 
 **Cost.** By `qpost plan`, a server of the reference network sends 24.3 MB per round instead of 23.1 once its dropbox is full, and its long scans take half as
 much time again. The costs of the partitions above precede this change.
