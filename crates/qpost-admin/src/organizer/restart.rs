@@ -104,7 +104,8 @@ impl Organizer {
             }
             Err(_) => return result,
         };
-        let operators = count_large_operators(survey, &survivors, threshold);
+        let founders = result.as_ref().map_or(&survivors, |plan| &plan.survivors);
+        let operators = count_large_operators(survey, founders, threshold);
         if let Some(max_count) =
             operators.iter().map(|&(_, count)| count).max().filter(|_| !options.is_trusting_large_operators)
         {

@@ -50,6 +50,8 @@ pub struct RestartPlan {
     pub voided_rows: Vec<Range<u64>>,
     /// Whether the survivors must re-encode the dropbox before they answer polls again.
     pub is_reencoding_needed: bool,
+    /// The highest lower threshold that keeps more rows, since the former members then join only after the restart.
+    pub row_saving_threshold: Option<usize>,
 }
 
 /// Returns the maximal ranges in `rows` that more than `max_gap_count` of `gap_lists` cover, in ascending order.
@@ -138,10 +140,29 @@ impl Survey {
         min_threshold..=(min_threshold..survivor_count).take_while(is_feasible).last().unwrap_or(min_threshold)
     }
 
-    /// Plans a restart among the members that answered and are not in `revoked`.
+    /// Plans a restart among the servers that answered and are not in `revoked`. It omits the former members if they would raise
+    /// the threshold above the requested one, and that would cost rows.
     pub fn plan_restart(&self, revoked: &ServerSet, options: &RestartOptions) -> Result<RestartPlan, AdminError> {
+        let plan = self.plan_without(revoked, options)?;
+        let excluded = revoked.union(&self.returning_servers.iter().map(|server| server.get_id()).collect());
+        let plan_among_members = |threshold| {
+            let other =
+                self.plan_without(&excluded, &RestartOptions { min_threshold: Some(threshold), ..*options }).ok()?;
+            (other.survivors != plan.survivors
+                && other.threshold < plan.threshold
+                && other.count_lost_rows(&self.ledger) < plan.count_lost_rows(&self.ledger))
+            .then_some(other)
+        };
+        if let Some(other) = plan_among_members(options.min_threshold.unwrap_or(self.ledger.threshold)) {
+            return Ok(other);
+        }
+        let row_saving_threshold = (1..get_threshold(plan.survivors.len())).rev().find_map(plan_among_members);
+        Ok(RestartPlan { row_saving_threshold: row_saving_threshold.map(|other| other.threshold), ..plan })
+    }
+
+    fn plan_without(&self, excluded: &ServerSet, options: &RestartOptions) -> Result<RestartPlan, AdminError> {
         let ledger = &self.ledger;
-        let survivors = self.list_survivors(revoked);
+        let survivors = self.list_survivors(excluded);
         let holdings: Vec<_> = survivors.iter().map(|id| &self.holdings[&id]).collect();
         let survivor_count = survivors.len();
         if survivor_count < MIN_SURVIVORS {
@@ -187,6 +208,7 @@ impl Survey {
             discarded_rows: voided_rows.remove(0),
             voided_rows,
             is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),
+            row_saving_threshold: None,
             survivors,
         })
     }

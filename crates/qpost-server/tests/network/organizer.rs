@@ -389,7 +389,7 @@ fn survey_restarted_part(cluster: &mut Cluster) -> qpost_admin::restart::Survey 
 
 /// The minority has re-encoded its rows. The 25 founders keep t = 5, under which its five holders are too few.
 #[test]
-fn restart_of_a_selected_minority_reports_the_rows_that_its_holders_are_too_few_for() {
+fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names() {
     let mut cluster = split_servers(22, 25);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
@@ -403,6 +403,20 @@ fn restart_of_a_selected_minority_reports_the_rows_that_its_holders_are_too_few_
     let survey = survey_restarted_part(&mut cluster);
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
     assert!(plan.threshold == 5 && plan.count_lost_rows(&survey.ledger) > 0, "plan is {plan:?}");
+    let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
+    let (_, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
+
+    cluster.crash_servers(0..5);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(1);
+    let survey = survey_restarted_part(&mut cluster);
+    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_status(0, 80, |status| (status.member_count, status.threshold) == (25, 5));
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
 }
 
 #[test]

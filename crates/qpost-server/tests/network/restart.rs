@@ -829,7 +829,10 @@ fn client_of_a_discarded_block_joins_again_after_its_invitation_has_expired() {
 
 /// Restarts servers 0 to 4, submits the order of `sign_order` to the majority that keeps running, and connects both parts.
 fn submit_to_majority_after_restart(seed: u64, sign_order: fn(&mut Organizer) -> OrderFile) -> Cluster {
-    let mut cluster = start_network_with_former_members(seed);
+    restart_minority_and_submit(start_network_with_former_members(seed), sign_order)
+}
+
+fn restart_minority_and_submit(mut cluster: Cluster, sign_order: fn(&mut Organizer) -> OrderFile) -> Cluster {
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     let (minority, majority) = hosts.split_at(5);
     cluster.simulation.partition_hosts(&[minority, &[cluster.organizer_host]].concat(), majority);
@@ -1263,6 +1266,28 @@ fn clients_of_a_majority_with_a_later_threshold_follow_a_restart_only_after_a_fu
         cluster.network.organizer.set_parameters(&ParameterChanges { min_threshold: Some(1), ..Default::default() });
     cluster.submit_order(order.unwrap()).unwrap();
     cluster.assert_all_read(20);
+}
+
+#[test]
+fn client_with_12_mailboxes_names_the_threshold_that_it_refuses_in_every_round() {
+    let changes = ParameterChanges { epoch_rounds: Some(5), client_capacity: Some(16), ..Default::default() };
+    let mut cluster = Cluster::start_network(42, 16, changes);
+    let client = cluster.clients[0].1.lock().handle.clone().unwrap();
+    let request = decode_token(&futures::executor::block_on(client.get_status()).unwrap().mailbox_request).unwrap();
+    let order = cluster.network.organizer.add_mailboxes(&request, 12.try_into().unwrap()).unwrap();
+    cluster.submit_order(order).unwrap();
+    cluster.crash_servers(0..5);
+    cluster.remove_absent_members(15, 11);
+    let mut cluster = restart_minority_and_submit(cluster, |organizer| {
+        organizer.set_parameters(&ParameterChanges { min_threshold: Some(3), ..Default::default() }).unwrap()
+    });
+    cluster.crash_servers(9..16);
+    cluster.wait_for_status(8, 40, |status| status.ledger_height >= 1 << 32 && status.member_count == 9);
+    cluster.run_rounds(10);
+    for _ in 0..40 {
+        cluster.simulation.run_for(ROUND / 4).unwrap();
+        assert_client_problem(&mut cluster, 0, "privacy threshold");
+    }
 }
 
 #[track_caller]

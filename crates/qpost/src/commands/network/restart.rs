@@ -121,6 +121,11 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
     }
+    lines.extend(plan.row_saving_threshold.map(|threshold| {
+        format!(
+            "To keep more rows, sign with --min-threshold {threshold} instead. The former members then join afterwards."
+        )
+    }));
     if plan.are_tags_needed {
         lines
             .push("Few survivors hold the mailboxes. If no round commits, restart again with --discard-shares.".into());
