@@ -24,13 +24,14 @@ A later join also replaced a needed member if the stored mail allowed no higher 
 
 - The floor counts the members that new servers have replaced within 5 commits. They do not raise the peak, which had failed an earlier attempt.
 - Below the peak, a new server replaces a recent member only within that floor, unless a whole group is already silent.
-- At the peak, it waits until the inactive members are silent if it would then keep them.
+- At the peak, once replacements have used up the floor, it waits until the inactive members are silent if it would then keep them. Below 10 members it keeps them at once.
 - It also waits until t may rise. A former member still replaces one instead, because the repair may need it, and it adds no server.
 
-A first version made every replacement beyond the floor wait, which failed the tests of steady churn.
+A first version made every replacement beyond the floor wait, which failed the tests of steady churn. A reviewing model showed that members which miss commits in turn could stop all joins
+under the second (`members_that_miss_commits_in_turn_…`).
 
 **Tests.** `any_70_percent_include_a_ledger_quorum_after_a_join_in_the_first_rounds_of_a_turn` failed before. `growth_by_up_to_15_percent_leaves_a_ledger_quorum_for_the_next_turn_however_early_it_starts`
-covers 10 to 500 servers, with and without notices, and `new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise` the last rule.
+covers 7 to 500 servers, with and without notices, and `new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise` the last rule.
 `departed_key_holder_returns_although_its_open_epoch_limits_the_threshold` relied on the former replacement for its set-up, and now removes the two absent members directly.
 
 **Cost.** After a loss of about 30%, the replacements beyond a tenth wait up to 4 commits. If they need a higher t that the stored mail does not allow, they wait for that, for the end

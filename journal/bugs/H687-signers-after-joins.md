@@ -10,8 +10,8 @@ waited for the next commit. The monitor subtracted the crashed servers twice: as
 
 **Fix.**
 
-- A join that adds a member waits for the handover if the signers would not survive a crash of 30% of the new size. A newcomer that has been in a commit and announces no key ends that
-  wait 3 rounds after the latest handover, so Byzantine servers cannot stop growth.
+- A join that adds a member waits for the handover if the signers would not survive a crash of 30% of the new size. A newcomer causes that wait only until the next commit, and for
+  two rounds of the handover that lists it. A reviewing model had shown that signers could prolong a first version for good, by reports of lost keys.
 - While the signer set is fragile and a member has no key of it, the announcements get a block at once.
 - A server reports as absent only the members outside the certified epoch.
 
@@ -19,6 +19,6 @@ No rule lets the 10 signers survive 4 crashes. The wait keeps a fourteenth membe
 
 **Tests.** `signers_survive_a_crash_of_30_percent_directly_after_four_joins` failed before. New are `signers_survive_a_crash_of_30_percent_after_each_join_…`, for 5 to 25 founders,
 `newcomers_that_withhold_their_chain_keys_…`, `mail_is_read_after_a_crash_of_30_percent_directly_after_the_fourth_of_four_joins` and `monitor_counts_each_crashed_server_once_…`.
-The ledger tests' `try_join` now runs the handover for which a join waits, as members do. Its absence had failed an earlier attempt.
+The set-ups of the ledger tests that grow a network at once now run the handover for which a join waits, as members do. Its absence had failed an earlier attempt.
 
 **Cost.** Such a join takes two or three further blocks.

@@ -13,8 +13,8 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
   intervals, from the traffic that its leave has left.
 - A server that gets no state erases its keys once more than t members have refused it for good, for any of the four reasons.
 - A restriction needs only batches. A member that lists its shares in round r accepts none for an epoch that ended 5 rounds earlier, and any other counts as holding
-  every share. The batches of more than t peers show that r has come. Until graded shares have been forwarded, 11 - t holders of a committee, and at least one, keep a link key,
-  if one of them has sent a batch within 3 rounds.
+  every share. The batches of more than t peers show that r has come. Until graded shares have been forwarded, 11 - t holders of a committee, and at least one, keep a link key
+  ([S770](S770-link-keys-in-a-stall.md)).
 
 **Tests.** These failed before: `server_that_cannot_return_erases_its_key_only_once_the_epoch_has_closed`,
 `revoked_server_erases_its_epoch_keys_whether_or_not_it_ran_during_the_revocation`, `paused_server_erases_its_key_of_a_closed_epoch`, and
@@ -24,9 +24,6 @@ traffic reveals recipients. A stall also kept a superseded key whole, instead of
 
 A model that tested the first fix on processes found two more cases. A server that waited at its operator's limit downloaded no state, and now does when its certificate has expired
 (`servers_that_wait_for_a_joint_join_erase_their_keys_…`). A paused one could not follow a restart, and now does once that runs (`paused_server_erases_its_key_after_a_restart_of_the_network`).
-
-At first, absent members counted as such holders too, so from 50 servers on a stall kept nearly every link key (`stall_keeps_a_link_key_for_seven_absent_members_…`). A saved submission whose
-fewer than 7 honest holders are all absent for 3 rounds is now lost in a stall, as it is after 3 commits. The claims of running members are [S770](S770-claimed-submissions-in-a-stall.md).
 
 **Cost.** A paused server downloads one snapshot, or about ten in a month if an epoch stays open.
 
@@ -40,8 +37,11 @@ fewer than 7 honest holders are all absent for 3 rounds is now lost in a stall, 
    So at most 99 honest servers can have erased theirs.
 3. S can be any 30%, which is 150 honest servers. At least 51 of them thus have their keys in the second run too, and with the Byzantine ones that exceeds t.
 
-A second model has checked this. A timeout, or an erasure at SIGTERM, is such a rule. The argument does not cover a key that is stored encrypted under a secret which the other servers share, and erase when the
-epoch closes. That would raise the disks needed from t + 1 to a quorum. It needs a sharing by every server in every epoch, and a recovery at every start, and was not tried.
+A second model has checked this. A timeout, or an erasure at SIGTERM, is such a rule.
+
+The argument does not show that no fix exists. A server could store its key encrypted under a secret of which the other key holders keep shares, and erase them when the epoch closes. With 500 servers and
+a threshold of 301 shares, 100 Byzantine servers and the disks of 150 stopped ones lack the secret, and the 301 that a submission needs anyway recover it. That takes a sharing by every server in every epoch, a new
+one as holders leave, a recovery at every start during which the key counts as neither present nor lost, and new formats. It was not built.
 
 These count as stopped, since they get neither a state nor t + 1 refusals: a server whose known members have left, and a paused one whose remaining
 traffic does not suffice for a snapshot. A revoked server also keeps its chain key, and its shares of the mailboxes.

@@ -15,9 +15,6 @@ pub struct Validators {
     pub members: Vec<(ServerId, VerifyingKey)>,
     /// The members that propose in the first rounds. If empty, all members do.
     pub proposers: Vec<ServerId>,
-    /// The votes of a quorum, if fewer than the usual two thirds suffice. The height is then safe only against fewer faulty
-    /// validators than two such quorums share.
-    pub reduced_quorum: Option<usize>,
 }
 
 /// The result of [`Application::evaluate_block`].

@@ -40,7 +40,6 @@ pub struct ValidatorSet {
     /// Sorted by identifier.
     pub members: Vec<(ServerId, VerifyingKey)>,
     pub ids: ServerSet,
-    pub reduced_quorum: Option<usize>,
     network: NetworkId,
     proposers: Vec<ServerId>,
     shuffled_ids: OnceLock<Vec<ServerId>>,
@@ -54,19 +53,18 @@ impl ValidatorSet {
             return Err(Error::Application { height, reason: "get_validators returned no members" });
         }
         let proposers = validators.proposers.into_iter().filter(|&id| ids.contains(id)).collect();
-        let reduced_quorum = validators.reduced_quorum;
-        Ok(Self { height, members, ids, reduced_quorum, network, proposers, shuffled_ids: OnceLock::new() })
+        Ok(Self { height, members, ids, network, proposers, shuffled_ids: OnceLock::new() })
     }
 
-    /// Returns whether `count` validators are more than two thirds, or reach [`Validators::reduced_quorum`].
-    pub fn has_quorum_size(&self, count: usize) -> bool {
-        3 * count > 2 * self.members.len() || self.reduced_quorum.is_some_and(|quorum| count >= quorum)
+    /// Returns whether `count` validators are more than two thirds.
+    pub fn exceeds_two_thirds(&self, count: usize) -> bool {
+        3 * count > 2 * self.members.len()
     }
 
-    /// Returns whether `tally` has the votes of a quorum, and recorded votes of more than half. Two quorums
+    /// Returns whether `tally` has the votes of more than two thirds, and recorded votes of more than half. Two quorums
     /// thus share a validator that has lost no vote, however many logs are lost.
     pub fn is_quorum(&self, tally: Tally) -> bool {
-        self.has_quorum_size(tally.vote_count) && 2 * tally.recorded_count > self.members.len()
+        self.exceeds_two_thirds(tally.vote_count) && 2 * tally.recorded_count > self.members.len()
     }
 
     /// Returns whether `count` validators are more than a third, and so include an honest one.
@@ -117,7 +115,7 @@ impl ValidatorSet {
         find_status: impl Fn(ServerId, &Vote) -> Option<VoteStatus>,
     ) -> Option<Vec<VoteStatus>> {
         let (mut signers, mut tally, mut statuses) = (ServerSet::default(), Tally::default(), Vec::new());
-        let has_enough_signers = self.has_quorum_size(certificate.signatures.len())
+        let has_enough_signers = self.exceeds_two_thirds(certificate.signatures.len())
             && certificate.signatures.iter().all(|&(signer, _)| signers.insert(signer));
         for (signer, vote) in has_enough_signers.then(|| iter_votes(kind, certificate))? {
             let status = find_status(signer, &vote).or_else(|| self.verify_vote(signer, &vote))?;
@@ -175,11 +173,8 @@ mod tests {
             let sign_vote =
                 |id| (ServerId(id), create_provisional_vote(id, VoteKind::Precommit, Some([7; 32])).signature);
             certificate.signatures.extend((recorded_count..recorded_count + provisional_count).map(sign_vote));
-            let validators = Validators {
-                members: create_validator_set(1, member_count).members,
-                proposers: Vec::new(),
-                reduced_quorum: None,
-            };
+            let validators =
+                Validators { members: create_validator_set(1, member_count).members, proposers: Vec::new() };
             assert_eq!(
                 validators.have_decided(NETWORK, 1, &certificate),
                 expected,

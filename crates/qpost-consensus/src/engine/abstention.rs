@@ -49,7 +49,7 @@ impl Abstention {
     ) -> bool {
         let is_provisional = status == VoteStatus::Provisional;
         let (height, voters) = (validators.height, connected.difference(&self.started_servers));
-        if !is_provisional && !validators.has_quorum_size(voters.intersection(&validators.ids).len()) {
+        if !is_provisional && !validators.exceeds_two_thirds(voters.intersection(&validators.ids).len()) {
             return false;
         }
         // The server may have applied a block before its peers. At the first height, every validator has just started.

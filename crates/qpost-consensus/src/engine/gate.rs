@@ -50,7 +50,7 @@ impl Gate {
     }
 
     pub fn has_report_quorum(&self, validators: &ValidatorSet) -> bool {
-        validators.has_quorum_size(self.reporters.intersection(&validators.ids).len())
+        validators.exceeds_two_thirds(self.reporters.intersection(&validators.ids).len())
     }
 
     pub fn update_state(&mut self, validators: &ValidatorSet, peers: &Peers) {

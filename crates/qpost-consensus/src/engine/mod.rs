@@ -151,7 +151,7 @@ impl<A: Application> Engine<A> {
         let mut voters = self.peers.get_recent_voters().intersection(&validators.ids);
         voters.insert(self.config.own_id);
         // A server that fetched the previous block has not seen who voted.
-        let mut responsive = if validators.has_quorum_size(voters.len()) {
+        let mut responsive = if validators.exceeds_two_thirds(voters.len()) {
             voters.intersection(&self.connected)
         } else {
             self.connected.clone()

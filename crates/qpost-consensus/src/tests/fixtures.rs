@@ -40,7 +40,7 @@ pub fn create_config(id: u16) -> Config {
 
 fn create_validators(ids: impl Iterator<Item = ServerId>) -> Validators {
     let members: Vec<_> = ids.map(|id| (id, create_identity(id.0).get_signing_key().get_verifying_key())).collect();
-    Validators { proposers: members.iter().map(|&(id, _)| id).collect(), members, reduced_quorum: None }
+    Validators { proposers: members.iter().map(|&(id, _)| id).collect(), members }
 }
 
 pub fn create_validator_set(height: u64, count: u16) -> ValidatorSet {

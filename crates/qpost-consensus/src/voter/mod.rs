@@ -65,8 +65,6 @@ pub struct Voter {
     fed_proposals: BTreeSet<(u32, Digest)>,
     /// The start time of each running timeout of the current round.
     timeout_starts: BTreeMap<Step, Instant>,
-    /// The timeouts that a reduced quorum has started.
-    quorum_timeouts: BTreeSet<(u32, Step)>,
     block_request_time: Option<Instant>,
     /// The factor on the timeouts of the steps.
     pub timeout_factor: u32,
@@ -84,7 +82,6 @@ impl Voter {
             fed_polkas: BTreeSet::new(),
             fed_proposals: BTreeSet::new(),
             timeout_starts: BTreeMap::new(),
-            quorum_timeouts: BTreeSet::new(),
             block_request_time: None,
             timeout_factor: 1,
         }
@@ -132,7 +129,6 @@ impl Voter {
             self.feed_input(Input::Start, pool)?;
         }
         while let Some(round) = self.machine.get_round() {
-            self.start_quorum_timeouts(round, pool);
             // A proposal's polka precedes it, so that the machine sees both or neither.
             let inputs = (self.select_proposal(round, pool, application))
                 .or_else(|| self.select_votes(round, pool).map(|input| vec![input]))
@@ -145,20 +141,6 @@ impl Voter {
         self.outbox.batch.height = pool.validators.height;
         let has_signed = !self.outbox.batch.votes.is_empty() || !self.outbox.proposals.is_empty();
         Ok(has_signed.then(|| std::mem::take(&mut self.outbox)))
-    }
-
-    /// Starts the timeout of each step of `round` in which a reduced quorum has voted. The machine keeps its threshold of two
-    /// thirds, so that a log from before the reduction replays to the same votes, and learns of a smaller polka as an input.
-    fn start_quorum_timeouts(&mut self, round: u32, pool: &Pool) {
-        let Some(quorum) = pool.validators.reduced_quorum else { return };
-        let is_prevoting =
-            self.own_votes.last().is_some_and(|vote| (vote.round, vote.kind) == (round, VoteKind::Prevote));
-        for (kind, step) in [(VoteKind::Prevote, Step::Prevote), (VoteKind::Precommit, Step::Precommit)] {
-            let has_quorum = pool.get_ballot(round, kind).is_some_and(|ballot| ballot.get_voters().len() >= quorum);
-            if has_quorum && (is_prevoting || step == Step::Precommit) && self.quorum_timeouts.insert((round, step)) {
-                self.timeout_starts.entry(step).or_insert_with(Instant::now);
-            }
-        }
     }
 
     /// Selects a proposal to feed. A fresh one is withheld while it would draw an unendorsed prevote.

@@ -23,38 +23,13 @@ const RESTRICTION_DELAY_ROUNDS: Round = 3;
 /// The rounds between two further restrictions of a key.
 const RESTRICTION_PERIOD_ROUNDS: Round = 8;
 
-/// The rounds without a batch after which a member counts as down. While rounds commit, it gets as many to forward its graded shares.
-const ABSENCE_ROUNDS: usize = 3;
-
-/// The senders of batches in the latest rounds in which more than t peers have sent one.
-#[derive(Default)]
-pub(super) struct RecentSenders(BTreeMap<Round, ServerSet>);
-
-impl RecentSenders {
-    fn record_senders(&mut self, round: Round, senders: ServerSet) {
-        let recorded = self.0.entry(round).or_default();
-        *recorded = recorded.union(&senders);
-        if self.0.len() > ABSENCE_ROUNDS {
-            self.0.pop_first();
-        }
-    }
-
-    /// Returns the key holders of `epoch` that have sent no batch in [`ABSENCE_ROUNDS`].
-    fn list_absent_members(&self, epoch: &Epoch) -> ServerSet {
-        let is_absent = |&id: &ServerId| self.0.len() == ABSENCE_ROUNDS && self.0.values().all(|set| !set.contains(id));
-        epoch.holders.iter().map(|holder| holder.id).filter(is_absent).collect()
-    }
-}
-
 /// Returns those of `clients` that have a committee in which enough members to deliver a pending submission of `open` may
-/// hold a share of it, according to the `batches` of `round`. Graded shares suffice only with a member that is not `absent`,
-/// so a stall keeps no key for absent members that a commit would not keep.
+/// hold a share of it, according to the `batches` of `round`.
 fn find_needed_clients(
     view: &LedgerView,
     (open, holder_index): (&OpenEpoch, usize),
     round: Round,
     batches: &[(ServerId, Batch)],
-    absent: &ServerSet,
     clients: &[ClientId],
 ) -> ClientSet {
     let (epoch, silent) = (&open.epoch, find_silent_members(&view.state, open, batches));
@@ -65,20 +40,18 @@ fn find_needed_clients(
     }
     let deferred: BTreeMap<_, _> = batches.iter().map(|(member, batch)| (*member, &batch.deferred_clients)).collect();
     let (committees, sizes) = (view.get_committees(epoch), epoch.get_committee_sizes());
-    let has_grades = has_unforwarded_grades(&view.state, open);
+    let min_count = match has_unforwarded_grades(&view.state, open) {
+        true => sizes.get_honest_save_count(epoch.threshold),
+        false => sizes.reconstruct_count,
+    };
     let is_needed = |&client: &ClientId| {
         let may_hold = |&member: &ServerId| {
             silent.contains(member)
                 || members_by_client.get(&client).is_some_and(|members| members.contains(member))
                 || deferred.get(&member).is_some_and(|clients| clients.contains(client))
         };
-        (0..COMMITTEE_CHOICES).any(|choice| {
-            let holding = ServerSet::from_iter(committees.get_committee(client, choice).into_iter().filter(may_hold));
-            match has_grades && !holding.is_subset(absent) {
-                true => holding.len() >= sizes.get_honest_save_count(epoch.threshold),
-                false => holding.len() >= sizes.reconstruct_count,
-            }
-        })
+        let count_holding = |choice| committees.get_committee(client, choice).into_iter().filter(may_hold).count();
+        (0..COMMITTEE_CHOICES).any(|choice| count_holding(choice) >= min_count)
     };
     clients.iter().copied().filter(is_needed).collect()
 }
@@ -94,11 +67,7 @@ pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round)
     let mut epochs_by_key: BTreeMap<ExchangeKey, Vec<_>> = BTreeMap::new();
     let mut old_count = 0;
     // `state.round` does not advance during a stall. The batches of more than t peers then show that `round` has come.
-    let senders = entry.forwarded_pieces.get_senders(round);
-    let peer_count = senders.iter().filter(|&id| id != entry.context.id).count();
-    if peer_count > state.threshold {
-        entry.recent_senders.lock().record_senders(round, senders);
-    }
+    let peer_count = entry.forwarded_pieces.get_senders(round).iter().filter(|&id| id != entry.context.id).count();
     let proven_round = if peer_count > state.threshold { round } else { state.round };
     for open in iter_ended_epochs(state, round.saturating_sub(RESTRICTION_DELAY_ROUNDS).min(proven_round)) {
         old_count += 1;
@@ -115,10 +84,7 @@ pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round)
         if entry.epoch_keys.contains_key(&public_key) || round.is_multiple_of(RESTRICTION_PERIOD_ROUNDS) {
             let batches = batches.get_or_insert_with(|| entry.forwarded_pieces.decode_batches(round));
             let clients = entry.epoch_keys.list_clients(&public_key, state);
-            let needed = epochs.into_iter().map(|(open, holder_index)| {
-                let absent = entry.recent_senders.lock().list_absent_members(&open.epoch);
-                find_needed_clients(view, (open, holder_index), round, batches, &absent, &clients)
-            });
+            let needed = epochs.into_iter().map(|epoch| find_needed_clients(view, epoch, round, batches, &clients));
             let needed = needed.fold(ClientSet::default(), |all, needed| all.union(&needed));
             entry.epoch_keys.restrict_key(&public_key, state, &needed).await?;
         }
@@ -131,37 +97,17 @@ mod tests {
     use super::*;
     use crate::ledger::tests::create_genesis_state;
 
-    /// Returns whether a key holder of 50 servers keeps the link key of client 0 in a stall, if the first `silent_count` members
-    /// of one committee have sent no batch for `silent_rounds`, and the next `claim_count` claim a pending submission.
-    fn is_key_kept(silent_count: usize, silent_rounds: Round, claim_count: usize) -> bool {
-        let view = LedgerView::from_unproven_state(create_genesis_state(50));
-        let (open, client) = (OpenEpoch::new(view.state.epoch.clone(), 10), ClientId(0));
-        let committee = Vec::from_iter(view.get_committees(&open.epoch).get_committee(client, 0));
-        let (silent, others) = committee.split_at(silent_count);
-        let (members, mut recent) = (view.state.get_member_set(), RecentSenders::default());
-        let senders = members.difference(&silent.iter().copied().collect());
-        for round in 1..=20 {
-            recent.record_senders(round, if round + silent_rounds > 20 { senders.clone() } else { members.clone() });
-        }
-        let batches = Vec::from_iter(senders.iter().map(|id| {
-            let mut batch = Batch::default();
-            batch.latest_epoch = 1;
-            batch.deferred_clients = others[..claim_count].contains(&id).then_some(client).into_iter().collect();
-            (id, batch)
-        }));
-        let absent = recent.list_absent_members(&open.epoch);
-        find_needed_clients(&view, (&open, 0), 20, &batches, &absent, &[client]).contains(client)
-    }
-
-    #[test]
-    fn stall_keeps_a_link_key_for_seven_absent_members_or_for_one_that_is_only_late() {
-        assert!(is_key_kept(7, 3, 0) && is_key_kept(1, 2, 0));
-        assert!(!is_key_kept(6, 3, 0), "S438: six absent members keep a link key");
-    }
-
     #[test]
     #[should_panic(expected = "S770")]
-    fn stall_keeps_no_link_key_for_the_unproven_claim_of_one_member() {
-        assert!(!is_key_kept(0, 0, 1), "S770: one member keeps a link key");
+    fn stall_keeps_no_link_key_for_one_absent_member() {
+        let view = LedgerView::from_unproven_state(create_genesis_state(50));
+        let (open, client) = (OpenEpoch::new(view.state.epoch.clone(), 10), ClientId(0));
+        let absent = view.get_committees(&open.epoch).get_committee(client, 0)[0];
+        let mut batches = Vec::from_iter(view.state.members.keys().map(|&id| (id, Batch::default())));
+        batches.iter_mut().for_each(|(_, batch)| batch.latest_epoch = 1);
+        assert!(find_needed_clients(&view, (&open, 0), 20, &batches, &[client]).is_empty());
+        batches.retain(|&(id, _)| id != absent);
+        let needed = find_needed_clients(&view, (&open, 0), 20, &batches, &[client]);
+        assert!(needed.is_empty(), "S770: one absent member keeps a link key");
     }
 }

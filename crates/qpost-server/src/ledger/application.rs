@@ -148,10 +148,7 @@ impl Application for LedgerApplication {
         // The varint of the transaction count grows by at most one byte.
         let mut block_bytes = encode(&block).len() + 1;
         if let Ok(mut next_state) = state.start_block(&block) {
-            // The activation ends a reduced quorum, so it waits for the return of former members. A commit needs two thirds.
-            let has_usual_quorum = block.action.is_some() || next_state.find_reduced_quorum().is_none();
-            let activation = has_usual_quorum.then_some(PooledTransaction::ACTIVATION);
-            let candidates = activation.into_iter().chain(proposals.iter_transactions());
+            let candidates = std::iter::once(PooledTransaction::ACTIVATION).chain(proposals.iter_transactions());
             for pooled @ PooledTransaction { transaction, .. } in candidates {
                 let transaction_bytes = encode(transaction).len();
                 let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS

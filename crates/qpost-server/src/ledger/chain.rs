@@ -12,6 +12,7 @@ use qpost_protocol::parameters::get_product_quorum;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::epochs::EPOCH_OVERLAP_ROUNDS;
 use super::state::{LedgerState, Rules};
 
 /// The rounds for which a handover waits for the keys of 90% of the active members, from the previous one.
@@ -212,12 +213,15 @@ impl LedgerState {
     }
 
     /// Returns whether a join that leads to `member_count` members waits until a handover has made earlier newcomers signers,
-    /// because the current ones would not survive a crash of 30%. A member that withholds its next key delays no join for long.
+    /// because the current ones would not survive a crash of 30%. A newcomer causes a wait only until the next commit, and while
+    /// the handover that lists it is new, so no member can prolong that.
     pub(super) fn must_await_handover(&self, member_count: usize) -> bool {
         let (chain, present) = (&self.chain, self.get_present_members());
-        let is_key_expected = |id: ServerId| {
-            chain.announcements.contains_key(&id)
-                || self.round.saturating_sub(chain.element_round) < KEY_COLLECTION_ROUNDS
+        let is_recent =
+            |pending: &Arc<IssuedStatement>| self.round.saturating_sub(pending.statement.round) < EPOCH_OVERLAP_ROUNDS;
+        let successor = chain.successor.as_ref().filter(|_| chain.pending.as_ref().is_some_and(is_recent));
+        let is_awaited = |id: ServerId| {
+            successor.is_some_and(|(_, ids)| ids.contains(id))
                 || self.committed.as_ref().is_none_or(|committed| !committed.participants.contains(id))
         };
         self.rules >= Rules::V5
@@ -225,7 +229,7 @@ impl LedgerState {
             && self
                 .count_spare_signers(&present)
                 .is_some_and(|count| count < self.count_tolerated_crashes(member_count))
-            && present.difference(&self.get_usable_signers()).iter().any(is_key_expected)
+            && present.difference(&chain.signer_ids).iter().any(is_awaited)
     }
 
     /// Returns the next signer set if the current one has another threshold, has too few spare signers, has a key that

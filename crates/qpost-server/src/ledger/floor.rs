@@ -10,7 +10,7 @@ use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::closing::MIN_ABSENCE_SEALS;
-use super::members::DEPARTURE_COMMITS;
+use super::members::{DEPARTURE_COMMITS, Member};
 use super::state::{LedgerState, Rules};
 
 /// The shortest time for which a peak counts, so that it outlasts a nightly absence whatever the length of a round.
@@ -95,14 +95,26 @@ impl LedgerState {
         (self.members.len() - silent_count, silent_count)
     }
 
-    /// Returns whether a join must not replace a silent member, because a change of turn may need all of them.
-    pub(super) fn are_silent_members_needed(&self) -> bool {
-        self.are_absent_members_needed(self.count_present_and_silent().1)
+    /// Returns whether a join must not replace the inactive `member`, because a change of turn may need all absent ones. Until it is
+    /// silent, it counts toward the peak, which a join beside it would raise. Only a network whose floor allows no replacement does that.
+    pub(super) fn is_absent_member_needed(&self, member: &Member) -> bool {
+        match member.is_silent() {
+            true => self.are_absent_members_needed(self.count_present_and_silent().1),
+            false => {
+                self.members.len() < get_member_floor(self.members.len() + 1) && self.are_inactive_members_needed()
+            }
+        }
     }
 
-    /// Returns whether that would hold once all inactive members are silent. Until then they count toward the peak, so a join
-    /// beside them would raise that, and waits instead.
-    pub(super) fn are_inactive_members_needed(&self) -> bool {
+    /// Returns whether a new server waits until the inactive members are silent, instead of replacing one. That needs removals within
+    /// the last [`DEPARTURE_COMMITS`] commits, so members that miss commits in turn cannot stop the joins.
+    pub(super) fn must_await_silence(&self) -> bool {
+        self.members.len() < get_member_floor(self.count_floor_servers() + 1)
+            && self.count_floor_servers() > self.members.len()
+            && self.are_inactive_members_needed()
+    }
+
+    fn are_inactive_members_needed(&self) -> bool {
         self.are_absent_members_needed(self.members.values().filter(|member| !member.is_active()).count())
     }
 

@@ -137,8 +137,7 @@ impl LedgerState {
         }
         // A new server waits for a higher threshold. A former member may be needed to allow that, and adds no server to a turn.
         let is_kept = |id: &ServerId| {
-            self.members[id].is_silent()
-                && self.are_silent_members_needed()
+            self.is_absent_member_needed(&self.members[id])
                 && (is_new || self.check_threshold_rise(server, self.derive_join_threshold(None)).is_ok())
         };
         self.find_replaced_member().map_or_else(|| self.find_spare_member(server), |id| (!is_kept(&id)).then_some(id))
@@ -215,7 +214,7 @@ impl LedgerState {
         require_condition(!must_wait, Refusal::ThresholdDelayed)?;
         let is_delayed = match replaced {
             Some(_) if self.members.len() < self.get_peak_member_count() => false,
-            Some(_) => self.find_replaced_recent_member(server).is_some() && self.are_inactive_members_needed(),
+            Some(_) => self.find_replaced_recent_member(server).is_some() && self.must_await_silence(),
             None => self.must_await_handover(member_count),
         };
         require_condition(!is_delayed, Refusal::JoinDelayed)

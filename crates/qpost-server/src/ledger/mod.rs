@@ -32,7 +32,6 @@ mod state;
 pub mod tests;
 mod transactions;
 mod transition;
-mod upgrade_quorum;
 mod view;
 
 use std::sync::Arc;

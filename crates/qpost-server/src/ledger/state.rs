@@ -196,11 +196,7 @@ impl LedgerState {
     /// Returns the servers that decide the next block.
     pub fn get_validators(&self) -> Validators {
         let members = self.members.iter().map(|(&id, member)| (id, member.admission.keys.value.verifying_key));
-        Validators {
-            members: members.collect(),
-            proposers: self.get_active_members(),
-            reduced_quorum: self.find_reduced_quorum(),
-        }
+        Validators { members: members.collect(), proposers: self.get_active_members() }
     }
 
     /// Returns the reason if the join of `server` must wait.

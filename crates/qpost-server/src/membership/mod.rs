@@ -89,7 +89,7 @@ fn sample_connected_peers(membership: &Membership) -> Vec<Endpoint> {
 fn is_connected_to_network(membership: &Membership, state: &LedgerState) -> bool {
     let connected_count = membership.context.mesh.get_connected().len();
     let is_ledger_stalled = membership.context.get_round().abs_diff(state.round) > MAX_STALLED_ROUNDS;
-    connected_count >= if is_ledger_stalled { state.get_consensus_quorum() } else { state.threshold + 1 }
+    connected_count > if is_ledger_stalled { 2 * state.members.len() / 3 } else { state.threshold }
 }
 
 /// The state of the task that [`run_membership`] runs.

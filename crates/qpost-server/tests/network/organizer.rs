@@ -276,7 +276,8 @@ fn monitor_counts_each_crashed_server_once_while_no_epoch_is_certified() {
     let credential = cluster.network.organizer.authorize_monitor(1000 * ROUND);
     let health = query_health(&mut cluster, credential, None).unwrap();
     let has_count = health.alerts.iter().any(|alert| alert.condition.starts_with("9 servers are live"));
-    assert!(has_count && health.reading_spare_count == Some(1), "health is {health:#?}");
+    assert!(has_count, "health is {health:#?}");
+    assert_eq!((health.is_delivering, health.reading_spare_count), (Some(false), Some(1)));
 }
 
 /// Servers 10 to 14 have the operators of servers 0 to 4, which the restart keeps.

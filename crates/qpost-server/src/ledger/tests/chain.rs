@@ -392,7 +392,7 @@ fn any_70_percent_that_upgrade_from_0_4_0_decide_and_certify_however_early_they_
 
 /// A client that accepted the weight of the 34 upgraded servers would accept that of the 16 others and t Byzantine ones.
 #[test]
-fn no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds() {
+fn no_weight_threshold_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds() {
     let state = stop_for_upgrade(50, 12, 9);
     let compute_weight = |ids: Range<u16>| {
         let keys =
@@ -405,11 +405,13 @@ fn no_signer_quorum_suits_two_thirds_that_upgrade_from_0_4_0_over_several_rounds
 
 #[test]
 fn signers_survive_a_crash_of_30_percent_directly_after_four_joins() {
-    let mut state = create_certified_state(10);
-    (10..14).for_each(|id| _ = state.try_join(id));
-    let member_count = state.members.len() as u16;
-    let survivors = create_set(3 * member_count / 10..member_count);
-    assert!(state.has_signer_quorum(&survivors), "H687: {} of {member_count} members certify nothing", survivors.len());
+    let mut state = LedgerState { rules: Rules::V5, ..create_certified_state(10) };
+    (10..13).for_each(|id| state.try_join(id).unwrap());
+    assert_eq!(state.try_join(13), Err(qpost_protocol::wire::Refusal::JoinDelayed.into()));
+    assert!(state.has_signer_quorum(&create_set(3..13)));
+    state.hand_over_to_present_members();
+    state.try_join(13).unwrap();
+    assert!(state.members.len() == 14 && state.has_signer_quorum(&create_set(4..14)), "H687: 10 of 14 certify nothing");
 }
 
 /// 67 of 100 servers upgrade. The 33 others and 20 Byzantine ones can sign a handover, after which the 67 keep or know their keys.

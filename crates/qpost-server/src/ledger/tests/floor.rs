@@ -163,7 +163,7 @@ fn steady_churn_leaves_no_absent_member() {
     let mut state = create_minute_state(49);
     for first_id in (2..100).step_by(2) {
         state.run_rounds(1 + usize::from(first_id % 7), &create_set(first_id..first_id + 47));
-        (first_id + 47..first_id + 49).for_each(|id| state.try_join(id).unwrap());
+        state.join_with_handovers(first_id + 47..first_id + 49);
         assert_eq!((state.get_member_set(), state.threshold), (create_set(first_id..first_id + 49), 9));
     }
 }
@@ -187,7 +187,7 @@ fn churn_during_a_turn_removes_no_further_member_of_the_sleeping_group() {
 fn grow_during_a_turn(join_count: u16) -> LedgerState {
     let mut state = create_minute_state(50);
     state.run_rounds(8, &create_set(15..50));
-    (50..50 + join_count).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(50..50 + join_count);
     state.run_rounds(7, &create_set(15..50 + join_count));
     state
 }

@@ -51,7 +51,7 @@ impl LedgerState {
 fn create_full_state() -> LedgerState {
     let mut state = create_genesis_state(10);
     state.run_rounds(3, &create_set(0..10));
-    (10..14).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(10..14);
     state.run_rounds(1, &create_set(0..14));
     state
 }
@@ -246,10 +246,10 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
         };
         (0..lost_count).for_each(|id| state.try_transaction(report_loss(id)).unwrap());
         assert_eq!(state.has_input_keys(&state.epoch), lost_count < 3);
-        (5..9).for_each(|id| state.try_join(id).unwrap());
+        state.join_with_handovers(5..9);
         state.run_rounds(3, &create_set(0..9));
         state.report_rows(0..9);
-        (9..14).for_each(|id| state.try_join(id).unwrap());
+        state.join_with_handovers(9..14);
         state.run_rounds(3, &create_set(0..14));
         // As if the ledger had recorded this loss after the rise to t = 2, and before the next epoch.
         if has_later_loss {
@@ -263,10 +263,10 @@ fn open_epoch_limits_the_threshold_only_while_enough_of_its_keys_exist() {
 /// Returns 14 members with t = 2, under which the submissions of epoch 0 need four of its five key holders.
 fn create_state_with_open_first_epoch() -> LedgerState {
     let mut state = create_genesis_state(5);
-    (5..9).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(5..9);
     state.run_rounds(3, &create_set(0..9));
     state.report_rows(0..9);
-    (9..14).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(9..14);
     state.run_rounds(3, &create_set(0..14));
     state.report_rows(9..14);
     state
@@ -329,7 +329,7 @@ fn open_epoch_does_not_limit_the_threshold_once_too_many_of_its_key_holders_are_
         let end = 14 + revoked_count;
         for id in 0..revoked_count {
             state.try_transaction(create_order(Order::RevokeServer(ServerId(id)))).unwrap();
-            state.try_join(14 + id).unwrap();
+            state.join_with_handovers(14 + id..15 + id);
         }
         state.run_rounds(3, &create_set(revoked_count..end));
         state.report_rows(14..end);
@@ -348,7 +348,7 @@ fn members_without_their_keys_do_not_let_the_threshold_exceed_what_the_others_ca
         let announcement = KeyAnnouncement { is_current_key_lost: true, ..create_announcement(id, 0).value };
         state.try_transaction(Transaction::AnnounceKey(sign_value(id, announcement))).unwrap();
     }
-    (5..9).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(5..9);
     state.run_rounds(3, &create_set(0..9));
     state.report_rows(0..9);
     assert_eq!(state.try_join(9), DELAYED, "the join strands the submissions of epoch 0");
@@ -390,9 +390,11 @@ fn order_that_lowers_the_threshold_to_9_ends_the_stall_of_28_of_40_members() {
 #[test]
 fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     let mut state = create_genesis_state(5);
-    (5..9).for_each(|id| state.try_join(id).unwrap());
-    state.shrink_membership(&create_set(0..3).union(&create_set(5..9)));
-    (9..11).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(5..9);
+    state.run_rounds(5, &create_set(0..3).union(&create_set(5..9)));
+    // The rules of version 4 let the next two joins replace them. Later ones do so only once no change of turn needs them.
+    state.remove_members(|_, member| member.is_silent());
+    state.join_with_handovers(9..11);
     state.run_rounds(2, &state.get_member_set());
     [0..3, 5..11].into_iter().for_each(|ids| state.report_rows(ids));
     let mut closed = state.clone();

@@ -1,5 +1,7 @@
 //! Joins leave a network that survives the absence of 30% of its servers.
 
+use qpost_protocol::wire::Refusal;
+
 use super::chain::create_certified_state;
 use super::floor::create_minute_state;
 use super::*;
@@ -13,7 +15,7 @@ fn signers_survive_a_crash_of_30_percent_after_each_join_and_a_handover_ends_eac
         for id in founder_count..2 * founder_count {
             // No other rule delays these joins.
             (state.threshold, state.commits.threshold) = (state.threshold.max(usize::from(id + 1) / 5), 100);
-            state.try_join(id).unwrap();
+            state.join_with_handovers(id..id + 1);
             let survivors = create_set(3 * (id + 1) / 10..id + 1);
             assert!(state.has_signer_quorum(&survivors), "founder_count is {founder_count}, and id is {id}");
         }
@@ -21,24 +23,57 @@ fn signers_survive_a_crash_of_30_percent_after_each_join_and_a_handover_ends_eac
 }
 
 #[test]
-fn newcomers_that_withhold_their_chain_keys_delay_a_join_by_at_most_three_rounds() {
+fn newcomers_that_withhold_their_chain_keys_delay_a_join_only_until_the_next_commit() {
     let mut state = create_certified_state(10);
     (10..13).for_each(|id| state.try_join(id).unwrap());
     state.announce_chain_keys(&create_set(0..10), &ServerSet::default());
-    state.run_rounds(2, &create_set(0..13));
-    assert_eq!(state.try_immediate_join(13, "newcomer"), JOIN_DELAYED);
+    assert_eq!(state.try_join(13), JOIN_DELAYED);
     state.run_rounds(1, &create_set(0..13));
-    assert_eq!(state.try_immediate_join(13, "newcomer"), Ok(()));
+    assert_eq!(state.try_join(13), Ok(()));
+}
+
+#[test]
+fn signers_that_report_lost_keys_and_certify_no_handover_delay_a_join_by_two_rounds() {
+    let mut state = create_certified_state(10);
+    (10..12).for_each(|id| state.try_join(id).unwrap());
+    state.announce_chain_keys(&create_set(0..12), &create_set(0..2));
+    state.run_rounds(1, &create_set(0..12));
+    assert_eq!(state.try_join(12), JOIN_DELAYED);
+    state.run_rounds(1, &create_set(0..12));
+    assert_eq!(state.try_join(12), Ok(()));
+}
+
+/// Two groups of just under 30% miss every other commit, so no member becomes silent.
+#[test]
+fn members_that_miss_commits_in_turn_delay_no_join_for_more_than_five_commits() {
+    for server_count in [6, 9, 10, 16, 20, 50] {
+        let (mut state, group_size) = (create_minute_state(server_count), 3 * server_count / 10);
+        state.record_commits(1, &state.get_member_set());
+        // Only the rules of the floor delay these joins.
+        (state.chain.signer_ids, state.threshold) = (create_set(0..200), 40);
+        let (mut next_id, mut last_join_index) = (server_count, 0);
+        for index in 0..30 {
+            let members = state.get_member_set();
+            let absent = members.iter().skip(index % 2 * usize::from(group_size)).take(group_size.into()).collect();
+            state.record_commits(1, &members.difference(&absent));
+            let server = create_admission(next_id, &format!("operator{next_id}"));
+            if state.check_join(&server).is_ok() {
+                state.add_member(&server);
+                (next_id, last_join_index) = (next_id + 1, index);
+            }
+            assert!(index - last_join_index <= 5, "server_count is {server_count}, and index is {index}");
+        }
+    }
 }
 
 /// The first 30% stop, with or without notices. From `delay_commits` later on, newcomers ask to join before every commit.
 #[test]
 fn growth_by_up_to_15_percent_leaves_a_ledger_quorum_for_the_next_turn_however_early_it_starts() {
     let admissions = Vec::from_iter((0..600).map(|id| create_admission(id, &format!("operator{id}"))));
-    for server_count in (10..=70).chain([100, 250, 500]) {
+    for server_count in (7..=70).chain([100, 250, 500]) {
         let (mut healthy, absent_count) = (create_minute_state(server_count), 3 * server_count / 10);
         healthy.record_commits(1, &create_set(0..server_count));
-        let max_end = server_count * if server_count < 20 { 110 } else { 115 } / 100;
+        let max_end = (server_count * if server_count < 20 { 110 } else { 115 } / 100).max(server_count + 1);
         let ends = (server_count + 1..=max_end).rev().step_by(1 + usize::from(server_count) / 50);
         for (end, delay_commits) in ends.flat_map(|end| (0..7).map(move |count| (end, count))) {
             let (mut state, mut next_id) = (healthy.clone(), server_count);
@@ -73,6 +108,8 @@ fn new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise
     state.run_rounds(8, &create_set(16..54));
     let sleeping = state.get_member_set().intersection(&create_set(0..16));
     let removed = create_set(0..16).difference(&sleeping);
+    // No join waits for a handover.
+    state.chain.signer_ids = create_set(0..62);
     let end = (54..62).find(|&id| state.try_join(id).is_err()).expect("H231: the joins have replaced sleeping members");
     assert_eq!(state.try_join(end), Err(Refusal::ThresholdDelayed.into()));
     assert!(state.has_ledger_quorum(&create_set(0..end - 3 * end / 10)));

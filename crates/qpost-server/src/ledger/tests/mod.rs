@@ -38,7 +38,6 @@ use qpost_protocol::keys::{ExchangeKey, NetworkId, Secret, Signable, Signed, Sig
 use qpost_protocol::lineage::{RestartPermit, Start, StartCertificate, compute_keys_digest};
 use qpost_protocol::parameters::{CellLayout, Parameters, get_input_lanes};
 use qpost_protocol::restart::RestartOrder;
-use qpost_protocol::wire::Refusal;
 use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use super::block::{Action, Block, RoundResult, Transaction};
@@ -146,16 +145,17 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Runs the handover for which the join waits, if there is one, as the members would.
-    fn try_join_as(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
-        let is_delayed = self.check_join(&create_admission(id, operator)) == Err(Refusal::JoinDelayed);
-        if is_delayed && self.must_await_handover(self.members.len() + 1) {
-            self.hand_over_to_present_members();
+    /// Joins `ids`, and first runs each handover for which one of them waits, as the members would.
+    fn join_with_handovers(&mut self, ids: Range<u16>) {
+        for id in ids {
+            if self.must_await_handover(self.members.len() + 1) {
+                self.hand_over_to_present_members();
+            }
+            self.try_join(id).unwrap();
         }
-        self.try_immediate_join(id, operator)
     }
 
-    fn try_immediate_join(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
+    fn try_join_as(&mut self, id: u16, operator: &str) -> Result<(), InvalidBlock> {
         let admission = Box::new(create_admission(id, operator));
         self.try_transaction(Transaction::JoinServer(admission, create_announcement(id, self.round)))
     }

@@ -93,14 +93,24 @@ fn joint_joins_obey_the_limits_of_single_ones() {
     assert_eq!(try_joins(&state, valid), Ok(()));
 }
 
-#[test]
-#[should_panic(expected = "H688")]
-fn signers_survive_a_crash_of_30_percent_directly_after_a_joint_join() {
+fn join_second_servers() -> LedgerState {
     let mut state = restart_with_one_server_per_operator();
     state.run_rounds(3, &create_set(0..5));
     state.report_rows(0..5);
     let requests = (5..10).map(|id| create_join_request(id, state.round)).collect();
     state.try_transaction(Transaction::JoinServers(requests)).unwrap();
-    let survivors = create_set(2..9);
-    assert!(state.count_spare_signers(&survivors).is_some(), "H688: too few signers survive");
+    state
+}
+
+#[test]
+#[should_panic(expected = "H688")]
+fn mailboxes_survive_a_crash_of_30_percent_directly_after_a_joint_join() {
+    let (state, survivors) = (join_second_servers(), create_set(2..9));
+    assert!(state.count_spare_commit_holders(&survivors, state.threshold).is_some(), "H688: too few holders survive");
+}
+
+#[test]
+#[should_panic(expected = "H688")]
+fn signers_survive_a_crash_of_30_percent_directly_after_a_joint_join() {
+    assert!(join_second_servers().count_spare_signers(&create_set(2..9)).is_some(), "H688: too few signers survive");
 }

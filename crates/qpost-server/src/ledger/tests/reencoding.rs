@@ -29,7 +29,7 @@ impl LedgerState {
 /// Returns a network that has grown from 10 to 14 servers.
 fn create_grown_state() -> LedgerState {
     let mut state = create_genesis_state(10);
-    (10..14).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(10..14);
     assert!(!state.codes.is_reencoding());
     state.run_rounds(1, &create_set(0..14));
     assert_eq!((state.list_lanes(), state.codes.first_target_row), ((1, 2, vec![1, 2]), 1));

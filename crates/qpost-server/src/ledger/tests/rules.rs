@@ -74,7 +74,7 @@ fn threshold_does_not_ratchet_when_one_server_is_replaced_per_round() {
 #[test]
 fn joins_raise_the_threshold_gradually() {
     let mut state = create_genesis_state(10);
-    (10..19).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(10..19);
     assert_eq!((state.try_join(19), state.threshold), (Err(Refusal::ThresholdDelayed.into()), 3));
     state.report_rows(0..19);
     state.run_rounds(1, &create_set(0..19));
@@ -86,7 +86,7 @@ fn operator_runs_at_most_a_fifth_of_the_members() {
     let mut state = create_genesis_state(10);
     state.try_join_as(10, "operator0").unwrap();
     assert_eq!(state.try_join_as(11, "Operator0"), Err(Refusal::OperatorLimit.into()));
-    (12..15).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(12..15);
     assert_eq!((state.try_join_as(11, "operator0"), state.members.len()), (Ok(()), 15));
 }
 
@@ -115,7 +115,7 @@ fn epoch_starts_early_when_a_committee_cannot_save() {
 #[test]
 fn threshold_falls_only_when_the_organizer_sets_it() {
     let mut state = create_genesis_state(10);
-    (10..15).for_each(|id| state.try_join(id).unwrap());
+    state.join_with_handovers(10..15);
     state.shrink_membership(&create_set(0..12));
     for (min_threshold, expected) in [(None, 3), (Some(1), 2)] {
         state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(min_threshold)))).unwrap();

@@ -1,0 +1,13 @@
+# S770: in a stall, one absent or Byzantine member keeps a client's link keys
+
+**Found by** a model that read the rule of [S438](S438-epoch-keys-never-erased.md). It is not fixed.
+
+**Cause.** One honest member's graded share can deliver a saved submission from 50 servers on, and 11 - t from 25. Members forward those shares only after a commit has omitted it. Until
+3 commits have followed its epoch, a key holder keeps the client's link key for each member that is absent or claims a submission. While rounds commit, that takes 7 members.
+
+**Built, and undone.** Members that had sent no batch for 3 rounds counted only toward those 7. A reviewing model showed the loss that follows: 11 members acknowledge, 5 withhold their shares or lose their
+disks, and 6 are down for 3 rounds of a stall. The key is then erased, and a saved message is lost that 0.4.0 delivers. That is worse than this bug.
+
+**Not built.** Members could forward whole graded shares in every eighth round of a stall, so that false claims fail. That multiplies the batches by 2 to 7 when the backlog is largest, and does not help with absent members.
+
+**Test.** `stall_keeps_no_link_key_for_one_absent_member` is expected to fail.
