@@ -23,17 +23,12 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
 - With 7 of 10 servers wiped and 3 down, clients say that their admission is not on the ledger yet, and the monitor counts the wiped servers as live (seen in a run).
   Those that kept the genesis agree with each other, and so regard themselves as caught up. They decide and acknowledge nothing.
-- `reading_spare_count` includes newcomers whose repair the monitor has not queried.
 - While 100 servers with 12,000 clients stalled on a saturated machine, its sockets grew from 450,000 to 1,100,000, and no recovery was seen (one run).
 
 ## Leads after 0.4.0
 
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
-- **Restarts**
-  - With `--lineage` of a minority, all 51 rows were discarded, including those from before the split. `restart sign` had said so (one run). A simulation keeps them
-    (`restart_of_a_selected_minority_keeps_the_rows_from_before_the_split`). By the code, a survivor's rows count only if it has them in the selected part's code.
-  - A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota and a possible second copy (one run).
 
 ## Settled leads on mail
 
@@ -93,4 +88,7 @@ A model settled these.
 | `restart sign` printed an earlier list of announcers than the survivors kept. | It prints the directory's list, and now says that a later one takes precedence. |
 | A row that no server can repair excludes all earlier rows. | Real: [L680](bugs/L680-rows-before-a-lost-row.md). |
 | `submit` failed with `has expired` during a stall. | Intended, and reported as a failure: the members of an expired certificate cannot confirm an order. |
+| With `--lineage` of a minority, all 51 rows were discarded. | Real: [L773](bugs/L773-returning-founders-raise-the-threshold.md). |
+| `reading_spare_count` included newcomers whose repair the monitor had not queried. | Real: [W772](bugs/W772-members-without-a-key.md). |
+| A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota. | Not reproduced with rounds of 10 s (`client_with_12_mailboxes_names_the_threshold_that_it_refuses_in_every_round`). |
 - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).

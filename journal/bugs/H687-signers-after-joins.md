@@ -21,4 +21,6 @@ No rule lets the 10 signers survive 4 crashes. The wait keeps a fourteenth membe
 `newcomers_that_withhold_their_chain_keys_…`, `mail_is_read_after_a_crash_of_30_percent_directly_after_the_fourth_of_four_joins` and `monitor_counts_each_crashed_server_once_…`.
 The set-ups of the ledger tests that grow a network at once now run the handover for which a join waits, as members do. Its absence had failed an earlier attempt.
 
+The test with running servers also passes with only the early block.
+
 **Cost.** Such a join takes two or three further blocks.

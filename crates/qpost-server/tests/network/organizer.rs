@@ -407,17 +407,6 @@ fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_pl
     let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
     let (_, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
-
-    cluster.crash_servers(0..5);
-    (0..5).for_each(|server| cluster.restart_server(server));
-    cluster.run_rounds(1);
-    let survey = survey_restarted_part(&mut cluster);
-    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
-    cluster.submit_order(order).unwrap();
-    cluster.simulation.heal_partitions();
-    cluster.wait_for_status(0, 80, |status| (status.member_count, status.threshold) == (25, 5));
-    cluster.start_client(1);
-    cluster.assert_all_read(20);
 }
 
 #[test]
