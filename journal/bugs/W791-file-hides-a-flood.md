@@ -9,6 +9,6 @@
 **Tests.** `steady_flood_of_texts_is_named_after_a_small_file` and `recent_cells_of_files_exclude_texts_and_outlast_a_deletion`. The test of W435 supplied announced cells and
 imitated a deletion. It now supplies the fetched ones, and the second test has the deletion.
 
-**Cost.** One small record per round and sender of a file. Chunks that 0.4.0 fetched in the last 64 rounds before the upgrade are not exempt.
+**Cost.** One small record per recent chunk. Chunks that 0.4.0 fetched in the last 64 rounds before the upgrade are not exempt.
 
 A second model found the changed test as strict. It noted that a changed client can add an empty chunk to each cell of text. Such a client could as well flood with real files.

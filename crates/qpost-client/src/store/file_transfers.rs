@@ -235,9 +235,6 @@ impl Transaction<'_> {
                 self.get(FILE_ENTRIES, FileAddress::from_incoming(sender, id).get_key())?.map(|entry| (id, entry)),
             );
         }
-        // The first chunk also stands for the caption, which can be shown much later than it was fetched.
-        let cell_count = payload.iter_chunk_indices().map(|index| 1 + u32::from(index == 0)).max();
-        cell_count.map_or(Ok(()), |count| self.record_file_cells(sender, arrival.round, count))?;
         if !peer.is_accepted() && payload.iter_file_ids().next().is_some() {
             let counts = self.list_values(UNACCEPTED_CHUNK_COUNTS, ALL_KEYS, usize::MAX)?;
             if counts.into_iter().sum::<usize>() >= MAX_UNACCEPTED_CHUNKS {

@@ -4,6 +4,7 @@ mod approvals;
 mod backlog;
 mod backup_keys;
 mod backup_ratchets;
+mod cell_summaries;
 mod chunks;
 mod copies;
 mod deletion;

@@ -300,6 +300,7 @@ impl Transaction<'_> {
             Frame::Dummy => Ok(()),
             Frame::Message(message) => {
                 let cell = WaitingCell { sender: sender.id, digest, arrival, message };
+                self.summarize_early_cell(secret, sender, &cell)?;
                 self.insert(WAITING_CELLS, cell.get_key(), &cell)
             }
             Frame::V1SessionRequest(request) => self.answer_request(secret, sender, request.into(), arrival.round),
@@ -353,7 +354,10 @@ impl Transaction<'_> {
             let pair_key = pair_key.get_or_insert_with(|| secret.derive_incoming_key(sender));
             let decode_payload = |plaintext: &[u8]| ReceivedPayload::from_bytes(plaintext, secret, sender);
             match self.decrypt_cell(&mut ratchet, &cell, pair_key, decode_payload)? {
-                Some(payload) => self.record_payload(sender.id, payload, cell.arrival)?,
+                Some(payload) => {
+                    self.record_cell_summary(&cell, &payload)?;
+                    self.record_payload(sender.id, payload, cell.arrival)?
+                }
                 None => {
                     self.handle_group_event(|group| group.handle_undecrypted_cell(sender.id, cell.arrival.row))?;
                     self.update_counters(|counters| counters.undecryptable_count += 1)?;

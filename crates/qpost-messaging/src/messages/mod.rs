@@ -113,6 +113,11 @@ impl ReceivedPayload {
         self.payload.file_items.iter().filter_map(FileItem::find_incoming_id)
     }
 
+    /// Iterates over the identifier of each part, with the number of parts of its message.
+    pub fn iter_part_counts(&self) -> impl Iterator<Item = (MessageId, u16)> {
+        self.payload.parts.iter().map(|part| (part.id, part.count))
+    }
+
     /// Iterates over the index of each chunk of a file.
     pub fn iter_chunk_indices(&self) -> impl Iterator<Item = u8> {
         self.payload.file_items.iter().filter_map(|item| match item {

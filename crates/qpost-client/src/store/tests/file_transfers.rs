@@ -398,3 +398,21 @@ fn missing_parts_are_those_of_recent_incomplete_texts() {
     assert_eq!(counts, [transfer_cells(&alice, &bob, 3..30).len() as u32, 0]);
     assert!(counts[0] > 0 && count_parts(30) == 0);
 }
+
+#[test]
+fn cells_that_wait_for_earlier_ones_count_as_files_or_show_their_missing_parts() {
+    for is_file in [false, true] {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        match is_file {
+            true => _ = alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 42_500)),
+            false => alice.queue_message(&bob, &qpost_fixtures::create_random_text(0, 40_000)),
+        }
+        let cells = Vec::from_iter((1..30).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+        cells[3..6].iter().for_each(|cell| bob.receive_cell(&alice, cell, Some(0)));
+        assert_eq!(bob.update(|records| records.list_values(WAITING_CELLS, ALL_KEYS, 9)).len(), 3);
+        let peer = alice.contact.id;
+        let counts =
+            bob.update(|records| Ok([records.count_file_cells(peer, 30)?, records.count_missing_parts(peer, 30)?]));
+        assert_eq!(counts, if is_file { [3, 0] } else { [0, cells.len() as u32 - 3] }, "W799");
+    }
+}

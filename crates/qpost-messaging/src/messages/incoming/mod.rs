@@ -117,14 +117,6 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    /// Returns the parts that are missing of the messages of which one has arrived in `first_round` or later.
-    pub fn count_missing_parts(&self, first_round: Round) -> u32 {
-        let messages = self.partial.values().filter(|message| message.arrival.round >= first_round);
-        let count_parts =
-            |message: &PartialMessage| usize::from(message.part_count).saturating_sub(message.stored_indices.len());
-        messages.map(count_parts).sum::<usize>().try_into().unwrap_or(u32::MAX)
-    }
-
     /// Renumbers the dropbox rows that the conversation refers to.
     pub fn convert_rows(&mut self, convert_row: impl Fn(u64) -> u64) {
         let partial_rows = self.partial.values_mut().map(|message| &mut message.arrival.row);
