@@ -8,7 +8,8 @@
 **Fix.** Each part of a text states their number, so the missing parts of recent incomplete texts count as unread cells of texts.
 
 The first attempt still failed the case. Cells of many mailboxes arrive out of order, and wait undecrypted for the earlier ones, so chunks of files counted as texts too.
-A cell that has overtaken up to 1,024 others is now decrypted on trial, with a copy of the ratchet.
+A cell that has overtaken up to 1,024 others is now decrypted on trial, with a copy of the ratchet. That passed 2 of 3 runs, since a reply counted only from the next
+fetch on. It now counts at once.
 
 **Cost.** Such a cell is decrypted twice.
 

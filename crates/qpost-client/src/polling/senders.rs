@@ -25,7 +25,7 @@ const MIN_GROUP_SIZE: usize = 20;
 /// What the status says about sending mailboxes.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct SenderRecords {
-    /// The cells of each flooding one at the latest fetch.
+    /// The cells of each flooding one at the latest fetch or reply.
     flood_counts: BTreeMap<ClientId, u32>,
     /// The highest row that has expired with a cell of each, and the fewest of its cells that have.
     expiries: BTreeMap<ClientId, (u64, u64)>,

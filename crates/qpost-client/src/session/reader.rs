@@ -172,6 +172,10 @@ impl Reader {
         if self.unanswered.keys().any(|id| id.round == round) {
             return Ok(());
         }
+        self.count_sender_cells(records, round)
+    }
+
+    fn count_sender_cells(&mut self, records: &Transaction, round: Round) -> Result<()> {
         let find_owner_id =
             |mailbox| Ok(find_owner(records, &self.files.open_directory()?, mailbox)?.map(|owner| owner.id));
         self.backlog.update_senders(round, find_owner_id, |owner| records.count_file_cells(owner, round))?;
@@ -345,7 +349,16 @@ impl Reader {
             self.search_pages(fetch, pages)?;
         }
         records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
-        self.read_messages(records, view, id.round)
+        self.read_messages(records, view, id.round)?;
+        // The replies can show a flood. It suffices to check after those of the first mailbox.
+        if id.client == self.secret.get_id() && self.count_sender_cells(records, id.round).is_ok() {
+            let old_flooders = self.backlog.list_flooders();
+            self.backlog.record_floods(id.round);
+            if self.backlog.list_flooders() != old_flooders {
+                records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the directory may lack the sender of a delivered cell. Only an authentic mailbox reply decides that,

@@ -13,7 +13,7 @@ use super::{HISTORY, Readable, Records, Table, Transaction};
 use crate::error::Result;
 use crate::polling::RECENT_ROUNDS;
 
-/// By the round of the cell's fetch, its sender and its digest.
+/// By the sender of the cell, the round of its fetch, and its digest. A sender's next one removes its old ones.
 const CELL_SUMMARIES: Table<CellSummary> = Table::with_version(251, 1);
 /// The most keys that the trial decryption of a waiting cell derives.
 const MAX_TRIAL_GAP: u32 = 1024;
@@ -21,7 +21,6 @@ const MAX_TRIAL_GAP: u32 = 1024;
 /// Only a cell with a chunk of a file or a part of a long text has one.
 #[derive(Serialize, Deserialize)]
 struct CellSummary {
-    sender: ClientId,
     /// The first chunk of a file also stands for the cell of its caption.
     file_cell_count: u32,
     /// The identifier and the number of parts of each text that has several.
@@ -30,9 +29,8 @@ struct CellSummary {
 
 impl<Raw: Readable> Records<Raw> {
     fn list_cell_summaries(&self, peer: ClientId, round: Round) -> Result<impl Iterator<Item = CellSummary>> {
-        let keys = (round.saturating_sub(RECENT_ROUNDS - 1), 0, 0)..=(round.saturating_add(RECENT_ROUNDS), 0, 0);
-        let summaries = self.list_values(CELL_SUMMARIES, keys, usize::MAX)?;
-        Ok(summaries.into_iter().filter(move |summary| summary.sender == peer))
+        let keys = (peer.0.into(), round.saturating_sub(RECENT_ROUNDS - 1), 0)..=(peer.0.into(), u64::MAX, u64::MAX);
+        Ok(self.list_values(CELL_SUMMARIES, keys, usize::MAX)?.into_iter())
     }
 
     /// Returns the cells of files that were fetched from `peer` shortly before `round`.
@@ -63,9 +61,10 @@ impl Transaction<'_> {
             return Ok(());
         }
         let (round, (peer_key, _, digest)) = (cell.arrival.round, cell.get_key());
-        self.tables.remove_range(CELL_SUMMARIES, (0, 0, 0)..(round.saturating_sub(RECENT_ROUNDS), 0, 0))?;
-        let summary = CellSummary { sender: cell.sender, file_cell_count, part_counts };
-        self.insert(CELL_SUMMARIES, (round, peer_key, digest), &summary)
+        self.tables
+            .remove_range(CELL_SUMMARIES, (peer_key, 0, 0)..(peer_key, round.saturating_sub(RECENT_ROUNDS), 0))?;
+        let summary = CellSummary { file_cell_count, part_counts };
+        self.insert(CELL_SUMMARIES, (peer_key, round, digest), &summary)
     }
 
     /// Records the summary of a `cell` that has overtaken others, and so may wait for them. It decrypts with a copy of the ratchet.
