@@ -19,12 +19,17 @@ newest epoch now needs the confirmation too. The confirmation repeats each notic
 **What no fix reaches.** Take two runs with one backup. In the first, the original removes X after the backup, and every cell that states this expires before any honest member reads it. In the second, it sends
 only cells of the same number and times, which expire unread too. The backup, the servers' state and each honest member's state are then equal, and a deviating X can answer alike. The restored owner must thus give X the key
 in both runs or in neither, and in the second X is a member. The same holds if the user continues without the only members that have read the removal. Likewise, if only the removal is reported and not a later addition, the member is removed and told.
-A list restores no change of a role. [S608](S608-untagged-lists.md) has the lists of release 0.4.0.
+[S608](S608-untagged-lists.md) has the lists of release 0.4.0.
+
+Another model checked that argument. It holds only if every cell of the removal has expired unread, and X deviates or has never read it. It does not cover the following, nor [W718](W718-undone-demotion.md).
+
+**Open.** The only honest reader of the removal was added after the backup, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left has erased its lists.
+Nothing was built for those. `restored_owner_learns_a_removal_that_only_a_later_member_has_read` is expected to fail.
 
 **Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,
 which no earlier list could end. It now dates from the backup. The same model found that writers waited for good on lists without a tag.
 
-**Tests.** `confirmation_of_a_restored_owner_lets_no_removed_member_read` runs whole clients. `restored_owner_uses_no_key_until_each_member_has_replied_or_its_user_has_decided` covers the timeout. `directed_tests_fail_without_their_rules` removes
+**Tests.** `confirmation_of_a_restored_owner_lets_no_removed_member_read` runs whole clients. `restored_owner_uses_no_key_until_each_member_has_replied_or_its_user_has_decided` covers the timeout, and so does the model's `AllMembersReply`. That found a removal which waited behind a queued text and addition, and is now in the next epoch. `directed_tests_fail_without_their_rules` removes
 `CollectMemberLists` and `RefuseRemovedMember`. The model forbids each removal that a writer has read to be undone for its texts.
 
 **Cost.** After a confirmation, texts wait for the replies: about 40 rounds if all members are online. One that has declined or is away stops the group until the user confirms again. Each member gets a second snapshot.

@@ -8,4 +8,7 @@
 
 **Test.** `returning_writer_reads_the_mailboxes_that_were_added_meanwhile_before_it_writes` failed before, and with only the second condition.
 
+**Elsewhere.** A model that read the code saw that a restored owner missed its original's snapshot in the same way, and so undid a removal without a confirmation. It now waits too
+(`restored_owner_reads_the_mailboxes_that_were_added_since_its_backup_before_it_writes`).
+
 **Cost.** After an absence, a text waits for the directory's new pages.

@@ -46,10 +46,14 @@ The last two corrections were wider than their reasons, and have since changed w
 | A backup that has left is a cause for a removal only if a restored owner lists that very membership. | An unrestored owner must keep a member that it has added again. |
 | The modelled client applies a reinstatement to its first snapshot. | The store does that too (seed 302183). |
 | The user confirms again when the owner asks, and a closing holds the owner's texts once the replies have timed out. | The owner no longer [continues by itself](L531-restored-owner-undoes-a-removal.md) (seed 307031). |
-| Once a writer's line or cell has expired unread, the modelled reader has the real timeout for a predecessor. | It had none, and so withheld a text for good (seed 316375). |
-| A seed that sends no text is still checked, and a second seed must then send one. | In seed 312621, the owner is absent or restored throughout. |
+| From the expiry of a writer's unread text until a later one is shown, the modelled reader has the real timeout for a predecessor. | It had none, and so withheld a text for good (seed 316375). |
+| A resend after a restart that follows the reader's own removal is excused also if its writer is gone by the time it is read. | The exemption had that reason, but took a present writer as its sign (seed 342300). It still needs the notice of loss. |
+| While no text has been sent, the owner does not close the group, and in round 230 each client writes one. | Every seed must send a text. In seed 312621, the owner is absent or restored throughout. |
+| `AllMembersReply` is new. | Nothing checked the wait for the replies. |
 
-New seeds then showed [S701](S701-invitation-of-a-backup.md), [S703](S703-snapshot-of-a-backup.md), [L704](L704-closing-hides-the-writers.md) and [L711](L711-masked-confirmation.md).
+New seeds then showed [S701](S701-invitation-of-a-backup.md), [S703](S703-snapshot-of-a-backup.md), [L704](L704-closing-hides-the-writers.md), [L711](L711-masked-confirmation.md),
+[L714](L714-omission-of-an-earlier-membership.md), [W715](W715-departure-before-an-exclusion.md), [L716](L716-late-notice-of-a-missed-key.md), [S717](S717-writer-that-a-backup-blocks.md) and [W719](W719-needless-hold.md).
+Another model reviewed the first of these changes. It found the timeout, the seeds without a text, and one directed test too loose, and those are now as listed.
 
 The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.
 

@@ -148,6 +148,8 @@ pub enum Rule {
     RequestSnapshotAtEpochEnd,
     /// After a restored owner's confirmation, nobody writes until the members have had time to return their lists.
     CollectMemberLists,
+    /// It waits for each reply beyond the timeout, unless its user decides otherwise.
+    AwaitAllReplies,
     /// A writer uses no key of a member whose removal it knows.
     RefuseRemovedMember,
     /// A text to a new membership waits for the delivery of those that have first left before it.

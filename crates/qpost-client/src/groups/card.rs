@@ -144,7 +144,7 @@ fn describe_confirmation_causes(
                 ),
             ),
         };
-        sentences.push(format!("{} reports without proof {report}.", quote_name(sender)?));
+        sentences.push(format!("{} reports without proof {report}, or remove its reporter.", quote_name(sender)?));
     }
     sentences.extend((!missing_names.is_empty()).then(|| format!(
         "No reply has come from {}, who may know of a removal that this client lacks. The group continues once they have replied or are removed. Confirm it earlier only if you are sure of every member.",

@@ -35,6 +35,8 @@ pub enum GroupError {
         "this restored client is still reading the changes of the group {0:?} since its backup; keep it running, and confirm the members only if `qpost group show` then asks for that"
     )]
     UnreadSnapshots(String),
+    #[error("nothing was confirmed yet; confirm again to accept this: {}", .0.join(" "))]
+    UnstatedCauses(Vec<String>),
     #[error("this client has used all identifiers for groups")]
     TooManyGroups,
     #[error("there is no open invitation to the group {0:?}")]
@@ -86,6 +88,7 @@ impl GroupError {
             | Self::NotOwner(_)
             | Self::NotInvited(_)
             | Self::UnreadSnapshots(_)
+            | Self::UnstatedCauses(_)
             | Self::CannotWrite { .. }
             | Self::ChangesLifetime
             | Self::NotAnnouncer => ErrorKind::Conflict,

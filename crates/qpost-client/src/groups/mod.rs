@@ -81,6 +81,7 @@ fn convert_error(error: ChangeError, name: &str) -> GroupError {
         ChangeError::TooManyMembers => GroupError::TooManyMembers,
         ChangeError::TooManyWriters => GroupError::TooManyWriters,
         ChangeError::UnreadSnapshots => GroupError::UnreadSnapshots(name.to_owned()),
+        ChangeError::UnstatedCauses => GroupError::UnstatedCauses(Vec::new()),
     }
 }
 
@@ -226,9 +227,19 @@ impl Client {
     /// Lets a restored owner continue group `id` with the members that it knows, under a new key. A further call decides
     /// [`GroupSummary::confirmation_causes`].
     pub async fn confirm_members(&self, id: ClientId) -> Result<GroupCard> {
-        self.change_group(id, move |records, _| {
-            let name = records.get_group(id)?.name;
-            Ok(records.confirm_group_members(id)?.map_err(|error| convert_error(error, &name))?)
+        self.run_blocking(move |client| {
+            let directory = client.open_directory()?;
+            // A refusal is stored too.
+            let (result, card) = client.update_with_withdrawal(id, |records| {
+                Ok((records.confirm_group_members(id)?, GroupCard::load(records, &directory, id)?))
+            })?;
+            match result {
+                Ok(()) => Ok(card),
+                Err(ChangeError::UnstatedCauses) => {
+                    Err(GroupError::UnstatedCauses(card.summary.confirmation_causes).into())
+                }
+                Err(error) => Err(convert_error(error, &card.summary.name).into()),
+            }
         })
         .await
     }

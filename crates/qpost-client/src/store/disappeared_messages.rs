@@ -55,9 +55,10 @@ impl<Raw: Readable> Records<Raw> {
         Ok(if is_abandoned { MessageState::Expired } else { message.state })
     }
 
-    /// Returns the peer and the identifier of each message that has disappeared without a receipt.
+    /// Returns the peer and the identifier of each message to a contact that has disappeared without a receipt.
     pub(super) fn list_disappeared_ids(&self) -> Result<Vec<(ClientId, MessageId)>> {
         let messages = self.list_values(DISAPPEARED_MESSAGES, ALL_KEYS, usize::MAX)?.into_iter();
+        let messages = messages.filter(|message| !is_group_id(message.peer));
         Ok(messages.filter_map(|message| Some((message.peer, message.id?))).collect())
     }
 }

@@ -148,7 +148,7 @@ impl Transaction<'_> {
     /// Records that this store is a copy. The deleted messages that it lacks can no longer be resent. The unsaved ones are held,
     /// because the user may have cancelled them, or blocked their recipients, in the original.
     pub(super) fn restore_conversations(&mut self) -> Result<()> {
-        self.restore_groups()?;
+        self.handle_group_event(qpost_messaging::groups::Group::handle_restore)?;
         for id in self.list_peer_ids()? {
             self.update_peer(id, |records, peer| {
                 let (keys, outgoing) = (records.load_encapsulated_keys(id)?, &mut peer.conversation.outgoing);

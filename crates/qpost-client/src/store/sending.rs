@@ -3,9 +3,7 @@
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::MessageSecret;
 use qpost_messaging::messages::files::EncryptedFile;
-use qpost_messaging::messages::{
-    CompressedContent, IdleScope, MessageId, Outgoing, TimerSetting, Transition, TransitionKind,
-};
+use qpost_messaging::messages::{CompressedContent, IdleScope, MessageId, TimerSetting, Transition, TransitionKind};
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::contact::Contact;
 use qpost_protocol::{ClientId, Round, SubmissionId};
@@ -104,9 +102,7 @@ impl Transaction<'_> {
 
     /// Returns the identifier of a new or released message to `peer`.
     pub(super) fn allocate_message_id(&mut self, peer: &mut Peer) -> Result<MessageId> {
-        let allocate_id =
-            if is_group_id(peer.contact.id) { Outgoing::allocate_group_id } else { Outgoing::allocate_id };
-        let id = allocate_id(&mut peer.conversation.outgoing, self.local_unix_millis, self.run_id as u32);
+        let id = peer.conversation.outgoing.allocate_id(self.local_unix_millis, self.run_id as u32);
         self.record_group_audience(peer.contact.id, id).map(|()| id)
     }
 

@@ -114,7 +114,10 @@ impl GroupNode {
                 }
                 if summary.obstacle == Some(Obstacle::UnconfirmedMembers) {
                     // The user's confirmation is a change, which can add a removed member again.
-                    let card = client.confirm_members(summary.id).await?;
+                    let card = match client.confirm_members(summary.id).await {
+                        Err(qpost_client::ClientError::Group(qpost_client::GroupError::UnstatedCauses(_))) => continue,
+                        result => result?,
+                    };
                     let others = card.members.iter().map(|member| member.id.0 as usize).filter(|&id| id != self.client);
                     self.report_change(group, Vec::from_iter([self.client].into_iter().chain(others)));
                 }

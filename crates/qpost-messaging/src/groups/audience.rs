@@ -24,6 +24,17 @@ fn may_be_omitted(member: &Member, epoch: u64, round: Round) -> bool {
     (epoch.saturating_add(1)..=round.saturating_add(MAX_ADDITION_ROUNDS)).contains(&member.first_epoch)
 }
 
+/// A deleted text that the members may have rejected.
+#[derive(Clone, Copy)]
+pub struct RejectedText {
+    /// Its identifier.
+    pub id: MessageId,
+    /// That of its latest submission.
+    pub last_round: Round,
+    /// Whether that submission is known to follow the exclusion.
+    pub is_certain: bool,
+}
+
 /// The consecutive texts that have first left under one epoch.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct TextRange {
@@ -184,7 +195,7 @@ impl Group {
         self.find_exclusion(self.writer.audiences.get_audience(text)).is_some()
     }
 
-    /// Returns whether [`Self::list_held_texts`] or [`Self::list_rejected_deleted_ids`] can have a result. It needs no idle message of
+    /// Returns whether [`Self::list_held_texts`] or [`Self::list_rejected_deleted_texts`] can have a result. It needs no idle message of
     /// `outgoing`, because audiences never decrease from one text to the next.
     pub fn may_hold_texts(&self, outgoing: &Outgoing, round: Round) -> bool {
         let must_hold_text = |text: &GroupText| text.outbox_id.is_some() && self.must_hold_text(text, round);
@@ -193,9 +204,17 @@ impl Group {
 
     /// Returns the deleted texts that the members may have rejected. The caller passes those that have only disappeared to
     /// [`Outgoing::attach_group_text`], before [`Self::list_held_texts`].
-    pub fn list_rejected_deleted_ids(&self, outgoing: &Outgoing) -> Vec<MessageId> {
+    pub fn list_rejected_deleted_texts(&self, outgoing: &Outgoing) -> Vec<RejectedText> {
         let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none() && text.is_delivered);
-        texts.filter(|text| self.must_hold_text(text, 0)).map(|text| text.id).collect()
+        let create_result = |text: GroupText| {
+            let exclusion = self.find_preceding_exclusion(&text);
+            let is_assumed = |epoch: &GroupEpoch| {
+                self.writer.assumed_exclusion.as_ref().is_some_and(|other| other.number == epoch.number)
+            };
+            let is_certain = exclusion.is_some_and(|epoch| !is_assumed(epoch) && self.follows_exclusion(&text, epoch));
+            RejectedText { id: text.id, last_round: *text.rounds.end(), is_certain }
+        };
+        texts.filter(|text| self.must_hold_text(text, 0)).map(create_result).collect()
     }
 
     /// Returns the outbox identifiers of the texts that no key fits in `round`, or that the members may have rejected. The caller
@@ -255,7 +274,7 @@ impl Group {
         let is_unresolved =
             |text: GroupText| text.outbox_id.is_some() && !text.is_delivered && self.precedes_exclusion(&text);
         if targets.is_empty() && !outgoing.iter_group_texts().any(is_unresolved) {
-            self.writer.escrow.seed = None;
+            self.writer.escrow.released_key = None;
         }
         self.update_cell_search(targets.into_values().reduce(|left, right| (left.0.max(right.0), left.1.min(right.1))));
         let next_sequence = outgoing.get_next_sequence();
@@ -329,11 +348,23 @@ impl Group {
         omission.epoch < first_epoch && !self.has_keys_since(omission.epoch)
     }
 
-    /// Reports a loss if one of the `omissions` of `writer` has a text that was queued after this client's addition.
+    /// Records that the owner has started this client's membership of `first_epoch` at `unix_millis`. A restored owner states 0.
+    pub(super) fn record_own_addition(&mut self, first_epoch: u64, unix_millis: u64) {
+        let earlier_time = self.addition_times.range(..=first_epoch).map(|(_, &millis)| millis).fold(0, u64::max);
+        self.addition_times.insert(first_epoch, unix_millis.max(earlier_time));
+        if self.addition_times.len() > MAX_EPOCHS {
+            self.addition_times.pop_first();
+        }
+    }
+
+    /// Reports a loss if one of the `omissions` of `writer` has a text that was queued after this client's next addition.
     pub fn handle_omissions(&mut self, writer: ClientId, omissions: &[Omission]) {
-        let unix_millis = omissions.iter().map(|omission| omission.unix_millis).max();
-        let is_new =
-            |&millis: &u64| millis >= self.addition_unix_millis && self.omission_times.get(&writer) < Some(&millis);
+        let follows_addition = |omission: &&Omission| {
+            let addition = self.addition_times.range(omission.epoch.saturating_add(1)..).next();
+            addition.is_none_or(|(_, &unix_millis)| unix_millis <= omission.unix_millis)
+        };
+        let unix_millis = omissions.iter().filter(follows_addition).map(|omission| omission.unix_millis).max();
+        let is_new = |millis: &u64| self.omission_times.get(&writer) < Some(millis);
         if let Some(unix_millis) = unix_millis.filter(|millis| is_new(millis) && is_rule_enabled!(ReportOmittedText)) {
             self.omission_times.insert(writer, unix_millis);
             self.has_loss = true;

@@ -17,8 +17,8 @@ pub(super) enum CellSearch {
     Due { epoch: u64, first_round: Round },
     /// The caller is reading those.
     Running { epoch: u64 },
-    /// Each cell that has not been found follows the start of `epoch`, or has expired.
-    Finished { epoch: u64 },
+    /// Each cell that has not been found follows the start of `epoch`, or precedes `first_round` and can have expired.
+    Finished { epoch: u64, first_round: Round },
 }
 
 impl Group {
@@ -26,12 +26,19 @@ impl Group {
     /// round of its start, which can follow that round's commit.
     pub(super) fn may_precede_exclusion(&self, text: &GroupText, exclusion: &GroupEpoch) -> bool {
         let is_finished =
-            matches!(self.writer.search, Some(CellSearch::Finished { epoch }) if epoch >= exclusion.number);
+            matches!(self.writer.search, Some(CellSearch::Finished { epoch, .. }) if epoch >= exclusion.number);
         (self.owner.is_none() || *text.rounds.end() <= exclusion.number)
             && self.is_reading()
             && exclusion.start.lineage == self.row_writers.get_lineage()
             && !is_finished
             && is_rule_enabled!(SearchOwnCells)
+    }
+
+    /// Returns whether a part of `text`, whose confirmation follows `exclusion`, was certainly committed after that.
+    pub(super) fn follows_exclusion(&self, text: &GroupText, exclusion: &GroupEpoch) -> bool {
+        *text.rounds.end() > exclusion.number
+            || matches!(self.writer.search, Some(CellSearch::Finished { epoch, first_round })
+                if epoch >= exclusion.number && first_round <= *text.rounds.start() && exclusion.start.lineage == self.row_writers.get_lineage())
     }
 
     /// Starts or ends the search. `target` has the last exclusion and the first round of the texts that need it.
@@ -61,7 +68,8 @@ impl Group {
     /// Finishes a running search unless `reading` has an unread own line.
     pub(super) fn finish_cell_search(&mut self, reading: &Reading) {
         if let Some(CellSearch::Running { epoch }) = self.writer.search.filter(|_| !reading.has_unread_own_line) {
-            self.writer.search = Some(CellSearch::Finished { epoch });
+            let first_round = reading.round.saturating_sub(reading.epoch_rounds);
+            self.writer.search = Some(CellSearch::Finished { epoch, first_round });
         }
     }
 }

@@ -1,14 +1,15 @@
 //! What a restored owner learns from its members after its user's confirmation, and what only that user can decide.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
 use super::member_lists::{MemberList, TaggedSetting, count_reply_rounds};
 use super::owner::{Ownership, QueuedChange, apply_changes};
-use super::{Group, Member, Membership};
+use super::{ChangeError, Group, Member, Membership};
 use crate::messages::TimerSetting;
+use crate::rules::is_rule_enabled;
 
 /// How far the wait for the members' replies has come.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -36,10 +37,22 @@ pub(super) struct Reports {
     untagged_lists: BTreeMap<ClientId, MemberList>,
     /// The latest setting without a tag, its sender, and the owner's setting at its arrival.
     untagged_setting: Option<(ClientId, TimerSetting, TimerSetting)>,
+    /// The members whose untagged reports the user has decided. They get no further one.
+    decided_ids: BTreeSet<ClientId>,
+    /// The causes that the latest refused confirmation has stated.
+    stated_causes: Vec<ConfirmationCause>,
+}
+
+impl Reports {
+    /// Drops the untagged reports of member `id`, because the user has removed it.
+    pub fn reject_sender(&mut self, id: ClientId) {
+        self.untagged_lists.remove(&id);
+        self.untagged_setting.take_if(|(sender, ..)| *sender == id);
+    }
 }
 
 /// A reason that a restored owner needs a further confirmation.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum ConfirmationCause {
     /// This member has not replied, and can know of a removal. The confirmation continues without its reply.
@@ -53,9 +66,13 @@ pub enum ConfirmationCause {
 }
 
 impl Group {
-    /// Returns the owner's state if that is restored from release 0.4.0, and `sender` is a member of its confirmed list.
+    /// Returns the owner's state if that is restored from release 0.4.0, and `sender` is a member whose report is not decided.
     fn find_untagged_ownership(&self, sender: ClientId) -> Option<&Ownership> {
-        let is_member = self.members.iter().any(|member| member.id == sender);
+        let is_listed = |members: &[Member]| members.iter().any(|member| member.id == sender);
+        let is_undecided = |owner: &Ownership| !owner.reports.decided_ids.contains(&sender);
+        let is_member = is_listed(&self.members)
+            && is_listed(&self.list_members())
+            && self.ownership.as_ref().is_some_and(is_undecided);
         self.ownership
             .as_ref()
             .filter(|owner| is_member && (1..=self.confirmed_epoch).contains(&owner.first_tagged_epoch))
@@ -161,7 +178,11 @@ impl Group {
 
     /// Returns the members of the confirmed list that have not replied, unless the user has confirmed that.
     fn list_awaited_ids(&self) -> Vec<ClientId> {
-        let is_waiting = |owner: &&Ownership| self.is_collecting_lists() && owner.reply_wait != ReplyWait::Skipped;
+        let is_waiting = |owner: &&Ownership| {
+            self.is_collecting_lists()
+                && owner.reply_wait != ReplyWait::Skipped
+                && (owner.reply_wait != ReplyWait::TimedOut || is_rule_enabled!(AwaitAllReplies))
+        };
         let Some(ownership) = self.ownership.as_ref().filter(is_waiting) else { return Vec::new() };
         // A member that an earlier list has removed can know of its later addition.
         let mut changes = ownership.changes.clone();
@@ -203,14 +224,22 @@ impl Group {
         changes.chain(lifetime).chain(missing_ids.into_iter().map(ConfirmationCause::MissingReply)).collect()
     }
 
-    /// Applies the user's confirmation to each of [`Self::list_confirmation_causes`].
-    pub(super) fn confirm_reports(&mut self) {
-        self.apply_untagged_lists(true);
-        if let Some(ownership) = &mut self.ownership {
-            ownership.reports.untagged_setting = None;
-            if ownership.reply_wait == ReplyWait::TimedOut {
-                ownership.reply_wait = ReplyWait::Skipped;
-            }
+    /// Applies the user's confirmation to `causes`, if the refusal of the previous one has stated all of those.
+    pub(super) fn confirm_causes(&mut self, causes: Vec<ConfirmationCause>) -> Result<(), ChangeError> {
+        let Some(Ownership { reports, reply_wait, .. }) = &mut self.ownership else {
+            return Err(ChangeError::NotOwner);
+        };
+        if !causes.iter().all(|cause| reports.stated_causes.contains(cause)) {
+            reports.stated_causes = causes;
+            return Err(ChangeError::UnstatedCauses);
         }
+        reports.stated_causes.clear();
+        reports.decided_ids.extend(reports.untagged_setting.take().map(|(sender, ..)| sender));
+        reports.decided_ids.extend(reports.untagged_lists.keys());
+        if *reply_wait == ReplyWait::TimedOut {
+            *reply_wait = ReplyWait::Skipped;
+        }
+        self.apply_untagged_lists(true);
+        Ok(())
     }
 }

@@ -136,8 +136,11 @@ impl Group {
             Err(index) => self.member_lists.insert(index, list),
         }
         let newest_members = self.member_lists.last().map_or(&[][..], |newest| &newest.members);
-        let is_omitted =
-            |old: &Member| newest_members.iter().all(|new| new.id != old.id || new.first_epoch < old.first_epoch);
+        let is_omitted = |old: &Member| {
+            newest_members
+                .iter()
+                .all(|new| new.id != old.id || new.first_epoch < old.first_epoch || (new.is_writer && !old.is_writer))
+        };
         // A removed client can be added again by an owner that lacks its last list.
         let last_list = self.member_lists.iter().rfind(|list| !list.members.is_empty());
         let last_epoch = last_list.map_or(self.newest_epoch, |list| list.epoch);
@@ -151,7 +154,7 @@ impl Group {
         self.member_lists.drain(..self.member_lists.len().saturating_sub(MAX_MEMBER_LISTS));
     }
 
-    /// Returns the list for a reply: the newest earlier one that has removed a present member, or else that has an omitted membership.
+    /// Returns the list for a reply: the newest earlier one that has removed a present member, or else that has an omitted membership or demotion.
     pub(super) fn find_earlier_list(&self) -> Option<&MemberList> {
         let earlier_lists = self.member_lists.iter().filter(|list| list.epoch < self.newest_epoch);
         earlier_lists.max_by_key(|list| self.has_removed_member(list))

@@ -32,6 +32,7 @@ use qpost_protocol::table::{Entry, MAX_SENDER_SUBMISSIONS};
 use qpost_protocol::{ClientId, Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
+pub use self::audience::RejectedText;
 pub use self::cell::{CellContent, EpochStart, Omission, seal_cell};
 use self::cell::{derive_entry_key, open_cell};
 pub use self::confirmation::ConfirmationCause;
@@ -175,6 +176,8 @@ pub struct Group {
     confirmed_epoch: u64,
     /// Whether the user has left the present membership, and the owner has repeated its invitation.
     has_returned: bool,
+    /// Whether the user has left as a writer, and this client has yet to learn from which row its texts were rejected.
+    awaits_exclusion: bool,
     /// Whether a later epoch can have started, whose snapshot has expired.
     is_epoch_ended: bool,
     /// That of the latest reading as a member.
@@ -182,8 +185,8 @@ pub struct Group {
     row_writers: RowWriters,
     /// The highest [`notice::RecipientState::invitation_round`].
     invitation_round: Round,
-    /// An omitted text from this time on is a loss.
-    addition_unix_millis: u64,
+    /// By the first epoch of each of this client's latest memberships: the time from which an omitted text is a loss.
+    addition_times: BTreeMap<u64, u64>,
     /// By writer: the time of the latest omitted text that has been reported. Later cells repeat its omission.
     omission_times: BTreeMap<ClientId, u64>,
     /// See [`Self::poll_loss`].
@@ -216,11 +219,12 @@ impl Group {
             missing_epoch: None,
             confirmed_epoch: 0,
             has_returned: false,
+            awaits_exclusion: false,
             is_epoch_ended: owner.is_some(),
             reading_round: 0,
             row_writers: RowWriters::default(),
             invitation_round: 0,
-            addition_unix_millis: 0,
+            addition_times: BTreeMap::new(),
             omission_times: BTreeMap::new(),
             has_loss: false,
             undecrypted_row: None,
@@ -388,6 +392,7 @@ impl Group {
         let numbers = Vec::from_iter(epochs.iter().map(|epoch| epoch.number));
         let (number, old_members) = (numbers.last().copied().unwrap_or(0), self.members.clone());
         let old_number = self.newest_epoch;
+        let has_exclusion = epochs.iter().any(|epoch| !epoch.writers.contains(&self.own_id));
         self.assume_omitted_exclusion(recipient_state.omitted_exclusions);
         let own_member = members.iter().find(|member| get_ledger_id(member.id) == self.own_id);
         let first_epoch = own_member.map(|member| member.first_epoch);
@@ -413,7 +418,7 @@ impl Group {
             self.record_addition_times(&members, &recipient_state.addition_times);
         }
         self.invitation_round = self.invitation_round.max(recipient_state.invitation_round);
-        self.addition_unix_millis = self.addition_unix_millis.max(recipient_state.addition_unix_millis);
+        first_epoch.inspect(|&first_epoch| self.record_own_addition(first_epoch, recipient_state.addition_unix_millis));
         for epoch in epochs {
             // A former writer needs its exclusions, from which its texts were rejected.
             if self.membership != Membership::Left || (epoch.key.is_none() && !self.writer.audiences.ranges.is_empty())
@@ -422,6 +427,17 @@ impl Group {
             }
         }
         self.record_member_ids(&members, &numbers);
+        let first_number =
+            recipient_state.last_removal_epoch.filter(|&first| first <= number && self.ownership.is_none());
+        for (&number, known) in first_number.map(|first| self.epochs.range_mut(first..=number)).into_iter().flatten() {
+            if known.epoch.key.is_some()
+                && numbers.contains(&number)
+                && !std::mem::replace(&mut known.has_all_member_ids, true)
+            {
+                known.member_ids =
+                    members.iter().filter(|member| member.first_epoch <= number).map(|member| member.id).collect();
+            }
+        }
         let is_omitted = |(_, omission): &(_, Omission)| {
             self.membership != Membership::Left && self.lacks_texts(omission, first_epoch.unwrap_or(0))
         };
@@ -432,7 +448,11 @@ impl Group {
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
         let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
         if self.ownership.is_none() {
-            recipient_state.escrow_key.into_iter().for_each(|key| self.record_escrow_key(key));
+            let is_released = has_exclusion && self.is_reading();
+            recipient_state
+                .escrow_key
+                .into_iter()
+                .for_each(|key| self.writer.escrow.record_key(key, is_released, self.reading_round));
             self.record_setting(TaggedSetting { setting: timer, tag: recipient_state.setting_tag });
             self.record_member_list(list, is_confirmed);
             if self.membership == Membership::Joined && self.has_unverified_members() {
@@ -465,6 +485,7 @@ impl Group {
             (Membership::Removed, Some(_)) => Membership::Joined,
             (membership, Some(_)) => membership,
         };
+        self.awaits_exclusion &= first_epoch.is_some();
         self.reply = match self.membership {
             Membership::Joined if self.ownership.is_none() => Some(Transmission::Queued),
             // The reply that this client has left can have expired unread.
@@ -536,6 +557,7 @@ impl Group {
     pub fn leave_group(&mut self) {
         if self.membership != Membership::Left {
             self.close_group();
+            self.awaits_exclusion |= self.may_send_texts() && !self.writer.audiences.ranges.is_empty();
             // A repeated invitation has replaced the reply that this client has left.
             let has_answered = (self.reply.is_some() && self.membership == Membership::Joined) || self.has_returned;
             self.reply = has_answered.then_some(Transmission::Queued);
@@ -640,6 +662,7 @@ impl Group {
     /// Ends, erases and starts the epochs that are due at `reading`.
     pub fn handle_reading(&mut self, reading: &Reading, rng: &mut Rng) {
         self.row_writers.clone_from(reading.row_writers);
+        self.writer.escrow.handle_reading(reading.round);
         // Only a snapshot that follows this client's reinstatement counts.
         self.undecrypted_row =
             self.undecrypted_row.map(|row| if row == u64::MAX { reading.size.row_count } else { row });
@@ -666,10 +689,14 @@ impl Group {
             && self.epochs.get(&self.newest_epoch).is_none_or(|known| {
                 known.epoch.rounds.end <= reading.round || self.has_expired_start(known.epoch.start, reading)
             });
-        // The snapshot of a renewal or of this client's removal may have expired unread.
+        // The snapshot of a renewal or of this client's removal may have expired unread, and so may the reply.
+        let lacks_snapshot = match self.membership {
+            Membership::Joined => self.is_epoch_ended,
+            membership => membership == Membership::Left && self.awaits_exclusion,
+        };
         if let Some(Transmission::Delivered { submission, .. }) = self.reply
             && submission.round.saturating_add(reading.epoch_rounds) <= reading.round
-            && (self.is_epoch_ended && self.membership == Membership::Joined)
+            && lacks_snapshot
             && is_rule_enabled!(RequestSnapshotAtEpochEnd)
         {
             self.reply = Some(Transmission::Queued);
@@ -701,13 +728,13 @@ impl Group {
         });
     }
 
-    /// Returns whether this member's newest key has expired. The owner can have given a later one to a writer only, whose texts are
+    /// Returns whether this member's newest key has expired, or has ended after an undecryptable cell of the owner. The owner can have given a later one to a writer only, whose texts are
     /// then lost. The owner's next snapshot shows whether it has.
     pub fn has_expired_last_key(&self) -> bool {
         self.membership == Membership::Joined
             && self.ownership.is_none()
             && self.owner.is_some()
-            && !self.has_key(self.newest_epoch)
+            && (!self.has_key(self.newest_epoch) || (self.is_epoch_ended && self.undecrypted_row.is_some()))
     }
 
     /// Returns the ledger identifiers of those that may write in the newest epoch.

@@ -102,8 +102,10 @@ pub struct RecipientState {
     pub list_tag: ListTag,
     /// The latest text that the owner has read under a key from before the recipient's addition, with its writer.
     pub omission: Option<(ClientId, Omission)>,
-    /// The key to which it seals its texts that disappear.
+    /// The key for its texts that disappear: that of the round of its first exclusion that it may not know, or else of this snapshot.
     pub escrow_key: Option<EscrowKey>,
+    /// The epochs from this one on have exactly the members of the newest one that had been added by then.
+    pub last_removal_epoch: Option<u64>,
     /// For each run of its exclusions that the snapshot omits: the number of the last one. The others are 0.
     pub omitted_exclusions: [u64; 2],
     /// That of [`Snapshot::timer`], with which the recipient can return it to the owner.
@@ -127,6 +129,7 @@ pub enum Reply {
 
 /// The payload of a cell that carries no message.
 #[derive(Clone, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "no collection has it")]
 pub enum Notice {
     /// From the owner.
     Snapshot(Snapshot),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cell::Omission;
 use super::confirmation::{ReplyWait, Reports};
-use super::escrow::EscrowKey;
+use super::escrow::{ESCROW_MARGIN_ROUNDS, EscrowKey};
 use super::exclusions::{Exclusions, create_removal_epoch};
 use super::member_lists::{MemberList, compute_list_tag};
 use super::notice::{
@@ -60,6 +60,9 @@ pub enum ChangeError {
     TooManyWriters,
     /// This restored owner has yet to read the snapshots of its original, which can have the members.
     UnreadSnapshots,
+    /// The confirmation would decide one of [`Group::list_confirmation_causes`] that the user may not have seen. The caller states
+    /// those, and stores the group, so that a further confirmation succeeds.
+    UnstatedCauses,
 }
 
 /// What waits for the next epoch.
@@ -72,6 +75,8 @@ pub(super) enum QueuedChange {
     /// The client `id` has left after `epoch`, but the user has invited it again. The new membership is in the owner's snapshots, so that
     /// the reply cannot remove that client after a restore.
     Return { id: ClientId, epoch: u64 },
+    /// The original of this restored owner has made the client read-only.
+    Demotion(ClientId),
     /// The owner has queued a text, whose audience has the earlier changes and no later addition.
     Text(MessageId),
     /// The addition that a backup has queued. The original can have applied it from `member.first_epoch` on, and removed that member since.
@@ -139,12 +144,16 @@ pub(super) struct Ownership {
     pub invitations: BTreeMap<ClientId, Invitation>,
     /// By ledger identifier.
     pub exclusions: BTreeMap<ClientId, Exclusions>,
+    /// The highest epoch in the replies of each member or former one. A lower one must not release an earlier escrow key.
+    pub reply_epochs: BTreeMap<ClientId, u64>,
     /// The epochs since all snapshots were last delivered.
     pub undelivered_epoch_count: usize,
     /// A removed client can have the keys of the epochs before this one.
     pub removal_epoch: u64,
     /// Present while the original of this restored store may have started an unknown epoch: the changes from the backup.
     pub restored_change_count: Option<usize>,
+    /// The newest epoch at the user's first confirmation. The roles in an earlier list are outdated.
+    pub restored_epoch: u64,
     /// Whether a snapshot of that original may be unread.
     pub has_unread_snapshot: bool,
     /// Whether the user has closed the group, and the texts that were queued by then leave until the closing epoch.
@@ -286,12 +295,20 @@ impl Ownership {
         }
     }
 
-    /// Removes the changes of the next epoch from the queue. An addition that follows a text waits for a further one.
+    /// Removes the changes of the next epoch from the queue. An addition that follows a text waits for a further one, but no
+    /// removal does.
     fn take_changes(&mut self) -> Vec<QueuedChange> {
         let text_index = self.changes.iter().position(|change| matches!(change, QueuedChange::Text(_)));
         let is_addition = |&index: &usize| matches!(self.changes[index], QueuedChange::Request(Change::Add { .. }));
         let count = text_index.and_then(|index| (index..self.changes.len()).find(is_addition));
-        self.changes.drain(..count.unwrap_or(self.changes.len())).collect()
+        let mut changes = Vec::from_iter(self.changes.drain(..count.unwrap_or(self.changes.len())));
+        changes.extend(self.changes.iter().filter(|change| {
+            !matches!(
+                change,
+                QueuedChange::Request(Change::Add { .. }) | QueuedChange::RestoredAddition(_) | QueuedChange::Text(_)
+            )
+        }));
+        changes
     }
 }
 
@@ -319,6 +336,9 @@ pub(super) fn apply_changes(members: &[Member], changes: &[QueuedChange], number
             QueuedChange::Return { id, epoch } => {
                 let member = members.iter_mut().find(|member| member.id == id && member.first_epoch <= epoch);
                 member.into_iter().for_each(|member| member.first_epoch = number);
+            }
+            QueuedChange::Demotion(id) => {
+                members.iter_mut().filter(|member| member.id == id).for_each(|member| member.is_writer = false)
             }
             QueuedChange::Text(_) => {}
         }
@@ -354,8 +374,8 @@ impl Group {
 
     /// Records all of `changes` for the next epoch, or none. The user has requested them at `unix_millis`.
     ///
-    /// The addition of a member repeats its invitation, because it may have left or declined. A change of the role of one that
-    /// has joined does not, so that it undoes no departure.
+    /// The addition of a member repeats its invitation, because it may have left or declined. Making one that has joined
+    /// read-only does not, so that it undoes no departure.
     pub fn request_changes(&mut self, changes: &[Change], unix_millis: u64) -> Result<(), ChangeError> {
         let (old_members, own_id) = (self.list_members(), self.own_id);
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
@@ -380,6 +400,8 @@ impl Group {
             return Err(ChangeError::TooManyWriters);
         }
         ownership.changes.extend(requests.into_iter().filter(|_| members != old_members));
+        let removed = old_members.iter().filter(|old| members.iter().all(|member| member.id != old.id));
+        removed.for_each(|member| ownership.reports.reject_sender(member.id));
         let is_added =
             |id| changes.iter().any(|change| matches!(*change, Change::Add { id: other, .. } if other == id));
         for member @ &Member { id, first_epoch, .. } in
@@ -387,7 +409,8 @@ impl Group {
         {
             if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
                 ownership.invitations.insert(id, Invitation { unix_millis, ..Invitation::default() });
-            } else if old_members.contains(member)
+            } else if member.is_writer
+                || old_members.contains(member)
                 || ownership.deliveries.get(&id).is_none_or(|known| !known.has_joined)
             {
                 ownership.invitations.entry(id).or_default().round = Round::MAX;
@@ -399,7 +422,7 @@ impl Group {
         Ok(())
     }
 
-    /// Queues `change` if it ends a membership. A restored owner can learn of that membership later.
+    /// Queues `change` if it ends a membership or a role. A restored owner can learn of that membership later.
     fn queue_removal(&mut self, change: QueuedChange) {
         let members = self.list_members();
         let Some(ownership) = &mut self.ownership else { return };
@@ -462,9 +485,9 @@ impl Group {
     /// Lets a restored owner continue with the members that it knows. Their next epoch supersedes any unknown one. A further call
     /// decides [`Self::list_confirmation_causes`].
     pub fn confirm_members(&mut self) -> Result<(), ChangeError> {
-        if !self.list_confirmation_causes().is_empty() {
-            self.confirm_reports();
-            return Ok(());
+        let causes = self.list_confirmation_causes();
+        if !causes.is_empty() {
+            return self.confirm_causes(causes);
         }
         let ownership = self.ownership.as_mut().filter(|_| self.membership == Membership::Joined);
         let ownership = ownership.ok_or(ChangeError::NotOwner)?;
@@ -477,6 +500,9 @@ impl Group {
                     *change =
                         QueuedChange::RestoredAddition(Member { id, is_writer, first_epoch: self.newest_epoch + 1 });
                 }
+            }
+            if self.confirmed_epoch < self.newest_epoch {
+                ownership.restored_epoch = self.newest_epoch;
             }
             // The writers can know an epoch with further members.
             self.confirmed_epoch = u64::MAX;
@@ -496,6 +522,10 @@ impl Group {
         let deliveries = Vec::from_iter(former.map(|member| (member.id, create_delivery(member.id))));
         if let Some(ownership) = &mut self.ownership {
             for (id, delivery) in deliveries {
+                // A writer gets its notice even if the backup blocks it.
+                if members.iter().any(|member| member.id == id && member.is_writer) {
+                    ownership.exclusions.entry(get_ledger_id(id)).or_default();
+                }
                 if ownership.deliveries.get(&id).is_none_or(|known| known.last_epoch < last_epoch) {
                     ownership.deliveries.insert(id, delivery);
                 }
@@ -522,6 +552,20 @@ impl Group {
                 true => QueuedChange::Return { id, epoch },
                 false => QueuedChange::Departure { id, epoch },
             });
+        }
+        let is_demoted = |listed: &&Member| {
+            let is_same_membership =
+                |member: &Member| (member.id, member.first_epoch) == (listed.id, listed.first_epoch);
+            !listed.is_writer
+                && listed.id != own_id
+                && self.members.iter().any(is_same_membership)
+                && self.ownership.as_ref().is_some_and(|owner| {
+                    (owner.restored_epoch + 1..self.confirmed_epoch).contains(&epoch)
+                        && !owner.is_invited_after(listed.id, epoch)
+                })
+        };
+        for id in Vec::from_iter(list.members.iter().filter(is_demoted).map(|member| member.id)) {
+            self.queue_removal(QueuedChange::Demotion(id));
         }
         self.inform_former_members(&list.members, epoch);
     }
@@ -687,9 +731,13 @@ impl Group {
         let confirmed = confirmed.filter(|epoch| !epoch.writers.contains(&get_ledger_id(recipient)));
         epochs.extend(confirmed.map(|epoch| (epoch.number, create_removal_epoch(epoch.number, epoch.start))));
         let exclusion_numbers = Vec::from_iter(epochs.keys().copied());
-        let is_excluded = member.is_none() || !exclusion_numbers.is_empty();
-        let list_key = self.ownership.as_ref().and_then(|ownership| ownership.list_key.as_ref());
-        recipient_state.escrow_key = list_key.map(|key| EscrowKey::derive_key(key, self.id, recipient, is_excluded));
+        if let Some(Ownership { list_key: Some(key), reply_epochs, removal_epoch, .. }) = &self.ownership {
+            let known_epoch = reply_epochs.get(&recipient).copied().unwrap_or(0);
+            let exclusion = exclusion_numbers.iter().find(|&&number| number > known_epoch);
+            let round = exclusion.map_or(submission.round, |number| number.saturating_sub(ESCROW_MARGIN_ROUNDS));
+            recipient_state.escrow_key = Some(EscrowKey::derive_key(key, self.id, recipient, round));
+            recipient_state.last_removal_epoch = member.map(|member| member.first_epoch.max(*removal_epoch));
+        }
         for (&number, known) in self.epochs.iter().filter(|(_, known)| known.epoch.key.is_some()) {
             let is_listed = known.member_ids.contains(&recipient);
             let is_sent = member.is_some_and(|member| {
@@ -723,6 +771,10 @@ impl Group {
             && (number >= self.newest_epoch || !self.is_collecting_lists());
         let removal = member.is_none().then(|| self.get_removal_start(sender));
         let Some(ownership) = self.ownership.as_mut().filter(|_| sender != self.own_id) else { return };
+        if member.is_some() {
+            let known_epoch = ownership.reply_epochs.entry(sender).or_default();
+            *known_epoch = number.min(self.newest_epoch).max(*known_epoch);
+        }
         let mut lacks_exclusion = false;
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
             lacks_exclusion = exclusions.epochs.last().is_some_and(|exclusion| exclusion.0 > number);

@@ -17,9 +17,6 @@ use crate::{Arrival, Watermark};
 /// Replaces the predecessor of a writer's first message to a membership. No message has it.
 const EARLIER_MEMBERSHIP_ID: MessageId = MessageId(0);
 
-/// The precision of the time in the identifier of a text.
-const ID_TIME_MILLIS: u64 = 86_400_000;
-
 /// What the choice of a key needs of a message.
 pub(crate) struct GroupText {
     pub id: MessageId,
@@ -58,17 +55,6 @@ impl UnconfirmedMessage {
 }
 
 impl Outgoing {
-    /// Returns the identifier of a text that is written at `local_unix_millis`. It has only the day, because a newcomer sees that of
-    /// the last text before its addition.
-    pub fn allocate_group_id(&mut self, local_unix_millis: u64, run_tag: u32) -> MessageId {
-        self.allocate_id(local_unix_millis - local_unix_millis % ID_TIME_MILLIS, run_tag)
-    }
-
-    /// Lets the identifiers of a writer that is restored at `local_unix_millis` exceed those of its original.
-    pub fn skip_group_ids(&mut self, local_unix_millis: u64) {
-        self.allocate_id(local_unix_millis, 0);
-    }
-
     /// Returns a bound on the identifiers of the messages.
     pub fn get_highest_id(&self) -> MessageId {
         self.highest_id

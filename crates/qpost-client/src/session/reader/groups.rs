@@ -147,7 +147,10 @@ impl Reader {
                 row_writers: &self.row_writers,
                 epoch_rounds: view.get_parameters().get_min_retention_rounds(),
                 has_unread_owner_cell: match group.owner.filter(|_| group.awaits_snapshots()) {
-                    Some(owner) => self.has_unread_cell(records, owner, latest.first_row_count)?,
+                    Some(owner) => {
+                        self.may_lack_mailbox(&latest)?
+                            || self.has_unread_cell(records, owner, latest.first_row_count)?
+                    }
                     None => false,
                 },
                 has_undelivered_text: records.has_undelivered_group_text(id)?,
@@ -184,6 +187,14 @@ impl Reader {
         expired_ids.into_iter().try_for_each(|id| records.remove_invitation(id))
     }
 
+    /// Returns whether the rows of `latest` can have a cell to a mailbox that was added during this client's absence, or since its backup.
+    fn may_lack_mailbox(&self, latest: &LatestReading) -> Result<bool> {
+        let directory = self.files.open_directory()?;
+        let mailboxes = directory.list_extra_mailboxes(self.secret.get_id())?;
+        Ok(count_ledger_admissions(&self.files, &directory)? < latest.addressable_count
+            || !mailboxes.iter().all(|admission| self.backlog.has_mailbox(admission.get_id())))
+    }
+
     /// Returns whether a cell of `sender` is known to be unread, or may be in a row before `row_count`. Of several mailboxes, only
     /// the one of the latest reply has the newest rows, so those do not count.
     fn has_unread_cell(&self, records: &Transaction, sender: ClientId, row_count: u64) -> Result<bool> {
@@ -210,12 +221,7 @@ impl Reader {
     pub fn find_owner_cells(&self, records: &Transaction, group: &Group) -> Result<Option<OwnerCells>> {
         let Some((latest, owner)) = self.latest_reading.zip(group.owner) else { return Ok(None) };
         let start = group.get_newest_start();
-        // The owner can have addressed a mailbox that was added during this client's absence.
-        let directory = self.files.open_directory()?;
-        let mailboxes = directory.list_extra_mailboxes(self.secret.get_id())?;
-        if count_ledger_admissions(&self.files, &directory)? < latest.addressable_count
-            || !mailboxes.iter().all(|admission| self.backlog.has_mailbox(admission.get_id()))
-        {
+        if self.may_lack_mailbox(&latest)? {
             return Ok(None);
         }
         let min_row = if start.lineage == self.row_writers.get_lineage() { start.row_count } else { 0 };

@@ -394,9 +394,9 @@ impl Network {
         assert_eq!(self.list_states(1), []);
     }
 
-    fn has_escrow_seed(&self, index: usize) -> bool {
+    fn has_released_escrow_key(&self, index: usize) -> bool {
         let read_groups = async |client: &Client| client.store.read(|records| records.list_groups());
-        self.call_client(index, read_groups).unwrap()[0].1.has_escrow_seed()
+        self.call_client(index, read_groups).unwrap()[0].1.has_released_escrow_key()
     }
 }
 
@@ -404,11 +404,11 @@ impl Network {
 fn rejected_text_is_held_although_its_lifetime_ends_before_its_writer_reads_its_removal() {
     let mut network = queue_rejected_text_with_lifetime();
     network.expire_delivered_text(|_| ());
-    assert!(!network.has_escrow_seed(1), "the device decrypts a text that has disappeared");
+    assert!(!network.has_released_escrow_key(1), "the device decrypts a text that has disappeared");
     network.run_rounds(12.0);
     assert_eq!(network.get_group(1).membership, Membership::Removed);
     assert_eq!(network.list_held_flags(1), [true], "L607: nobody has the text");
-    assert!(!network.has_escrow_seed(1) && !network.has_loss_notice(1));
+    assert!(!network.has_released_escrow_key(1) && !network.has_loss_notice(1));
     network.change_members(0, &[1], &[]);
     network.run_rounds(14.0);
     network.call_client(1, Client::erase_expired_messages).unwrap();
@@ -459,7 +459,7 @@ fn accepted_text_that_has_disappeared_does_not_return_at_the_removal_of_its_writ
         network.run_rounds(30.0);
         assert_eq!(network.list_texts(2).last().unwrap(), "accepted");
         assert_eq!((network.get_group(1).membership, network.list_states(1)), (Membership::Removed, vec![]));
-        assert!(!network.has_escrow_seed(1) && !network.has_loss_notice(1));
+        assert!(!network.has_released_escrow_key(1) && !network.has_loss_notice(1));
     }
 }
 
@@ -693,4 +693,49 @@ fn announcement_that_was_published_before_the_dismissal_of_its_absent_announcer_
         (vec![MessageState::Delivered], vec![false]),
         "W705"
     );
+}
+
+/// The original's snapshot to itself can be in a mailbox that the backup lacks.
+#[test]
+fn restored_owner_reads_the_mailboxes_that_were_added_since_its_backup_before_it_writes() {
+    let mut added_count = 0;
+    for step in 0..4 {
+        let mut network = Network::new(3);
+        network.create_group(1, &[0, 2]);
+        network.run_rounds(4.0 + f64::from(step));
+        let backup = network.call_client(1, Client::create_backup).unwrap();
+        add_mailboxes_with_ids(&network, 3..=5);
+        network.run_rounds(4.0);
+        network.change_members(1, &[], &[2]);
+        network.wait_until(12, |network| !network.get_group(1).is_removal_pending);
+        let count_cells = |sender| {
+            (3..=5).map(|mailbox| network.servers.lock().list_cell_rounds(sender, mailbox).len()).sum::<usize>()
+        };
+        added_count += [1, 3, 4, 5].map(count_cells).iter().sum::<usize>();
+        network.simulation.crash_host(network.clients[1].host);
+        network.servers.lock().page_delay = create_parameters().get_round_duration().mul_f64(0.8 * f64::from(step));
+        network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+        network.wait_until(40, |network| network.get_group(3).obstacle.is_none());
+        assert_eq!(network.get_group(3).member_count, 2, "S707: step is {step}");
+    }
+    assert!(added_count > 0);
+}
+
+#[test]
+fn backup_has_no_copy_of_a_group_text_that_has_disappeared_and_a_departure_erases_it() {
+    let mut network = queue_rejected_text_with_lifetime();
+    network.expire_delivered_text(|_| ());
+    let backup = network.call_client(1, Client::create_backup).unwrap();
+    network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+    network.run_rounds(0.001);
+    let count_copies = |network: &Network, index| {
+        const CIPHERTEXTS: crate::store::Table<([u8; 32], Vec<u8>)> = crate::store::Table::with_version(153, 1);
+        let list_copies = async |client: &Client| {
+            client.store.read(|records| records.list_values(CIPHERTEXTS, crate::store::ALL_KEYS, 9))
+        };
+        network.call_client(index, list_copies).unwrap().len()
+    };
+    assert_eq!([1, 3].map(|index| count_copies(&network, index)), [1, 0]);
+    network.leave_group(1);
+    assert_eq!(count_copies(&network, 1), 0);
 }

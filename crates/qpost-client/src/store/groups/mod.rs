@@ -150,7 +150,7 @@ impl Transaction<'_> {
     ) -> Result<T> {
         let mut group = self.get_group(id)?;
         let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
-        let (had_expired_key, had_escrow_seed) = (group.has_expired_last_key(), group.has_escrow_seed());
+        let (had_expired_key, had_escrow_key) = (group.has_expired_last_key(), group.has_released_escrow_key());
         let output = function(self, &mut group)?;
         match (had_expired_key, group.has_expired_last_key()) {
             (false, true) => self.insert(KEY_EXPIRY_TIMES, get_group_key(id), &{ self.unix_millis })?,
@@ -166,7 +166,7 @@ impl Transaction<'_> {
         if old_bytes != Zeroizing::new(encode(&group)) {
             self.store_group(id, &group)?;
         }
-        if has_dropped_key || (had_escrow_seed && !group.has_escrow_seed()) {
+        if has_dropped_key || (had_escrow_key && !group.has_released_escrow_key()) {
             self.erase_group_states()?;
             let owner = group.owner.filter(|_| group.membership == Membership::Left);
             owner.map_or(Ok(()), |owner| self.erase_snapshot_keys(owner))?;
@@ -211,6 +211,7 @@ impl Transaction<'_> {
             if group.may_send_texts() { Ok(()) } else { records.hold_group_texts(id, group, 0) }
         })?;
         self.get_group(id)?.owner.map_or(Ok(()), |owner| self.schedule_erasure_for_notices(owner))?;
+        self.erase_escrowed_texts(id)?;
         self.store_group_scan(id, None)?;
         self.set_group_loss(id, false)
     }

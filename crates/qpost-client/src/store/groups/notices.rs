@@ -97,12 +97,14 @@ impl Transaction<'_> {
 
     /// Lets this restored owner continue group `id`, and sets a lifetime that a member has reported without a tag.
     pub fn confirm_group_members(&mut self, id: ClientId) -> Result<Result<(), ChangeError>> {
-        for cause in self.get_group(id)?.list_confirmation_causes() {
+        let causes = self.get_group(id)?.list_confirmation_causes();
+        let result = self.update_group(id, |_, group| Ok(group.confirm_members()))?;
+        for cause in causes.into_iter().filter(|_| result.is_ok()) {
             if let ConfirmationCause::ReportedLifetime { lifetime_seconds, .. } = cause {
                 self.change_timer_setting(id, lifetime_seconds)?;
             }
         }
-        self.update_group(id, |_, group| Ok(group.confirm_members()))
+        Ok(result)
     }
 
     fn record_snapshot(&mut self, owner: ClientId, snapshot: Snapshot, row: u64) -> Result<()> {

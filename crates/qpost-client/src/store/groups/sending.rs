@@ -38,18 +38,6 @@ impl Transaction<'_> {
         })
     }
 
-    /// Records that each group's state is a copy, whose original may have changed the members and written further texts.
-    pub(in crate::store) fn restore_groups(&mut self) -> Result<()> {
-        self.update_groups(|records, id, group| {
-            group.handle_restore();
-            let local_unix_millis = records.local_unix_millis;
-            records.update_conversation(id, |conversation| {
-                conversation.outgoing.skip_group_ids(local_unix_millis);
-                Vec::new()
-            })
-        })
-    }
-
     /// Holds the texts to `group` that no key fits in `round`, or that its members may have rejected, until the user releases them.
     pub fn hold_group_texts(&mut self, id: ClientId, group: &mut Group, round: Round) -> Result<()> {
         let may_hold = self.find_peer(id)?.is_some_and(|peer| group.may_hold_texts(&peer.conversation.outgoing, round));

@@ -21,8 +21,8 @@ struct Stream {
     unread_lines: BTreeSet<u64>,
     /// The submission round of each unread cell, by row.
     unread_cells: BTreeMap<u64, Round>,
-    /// Whether a line or a cell has expired unread. Only then may a timeout end the wait for a predecessor.
-    has_expiry: bool,
+    /// The index of the latest text with a part that has expired unread, until a later one is shown. Only that needs a timeout.
+    expired_index: Option<usize>,
 }
 
 impl Stream {
@@ -61,7 +61,7 @@ pub struct Client {
     pub inbox: Vec<ShownText>,
     /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
     pub rejected_indices: BTreeSet<usize>,
-    /// The texts of a present writer that it has rejected, as after its own removal.
+    /// The texts that it has rejected because of its own removal, or although their writer is present.
     pub excluded_indices: BTreeSet<usize>,
     /// The round of each notice of loss.
     pub loss_rounds: Vec<Round>,
@@ -76,6 +76,8 @@ pub struct Client {
     /// The keys that it has had.
     pub keys: BTreeSet<[u8; 32]>,
     pub blocked_ids: BTreeSet<ClientId>,
+    /// The sender and the epoch of each reply that it has read.
+    pub replies: BTreeSet<(ClientId, u64)>,
     streams: BTreeMap<ClientId, Stream>,
     /// What the latest mailbox reply has shown.
     reading: Option<OwnerCells>,
@@ -108,6 +110,7 @@ impl Client {
             reinstatement_row: 0,
             keys: BTreeSet::new(),
             blocked_ids: BTreeSet::new(),
+            replies: BTreeSet::new(),
             streams: BTreeMap::new(),
             reading: None,
             size: DropboxSize::default(),
@@ -117,10 +120,9 @@ impl Client {
         }
     }
 
-    pub fn restore_backup(&self, round: Round, rng: &mut Rng) -> Self {
+    pub fn restore_backup(&self, rng: &mut Rng) -> Self {
         let mut client = Self { run_tag: rng.random(), reading: None, ..self.clone() };
         client.conversation.outgoing.handle_restore();
-        client.conversation.outgoing.skip_group_ids(round * 60_000);
         client.group.iter_mut().for_each(Group::handle_restore);
         client
     }
@@ -136,7 +138,7 @@ impl Client {
         let Some(group) = self.group.as_mut().filter(is_writable) else { return false };
         let (unix_millis, outgoing) = (network.round * 60_000, &mut self.conversation.outgoing);
         let padding = qpost_fixtures::create_random_text(index, if index % 5 == 4 { 5000 } else { 1 });
-        let id = outgoing.allocate_group_id(unix_millis, self.run_tag);
+        let id = outgoing.allocate_id(unix_millis, self.run_tag);
         group.record_audience(id, unix_millis);
         let sealed = seal_text(group, id, &format!("{index} {padding}"), rng);
         outgoing.handle_new_message(id, index as u64, unix_millis, &sealed);
@@ -364,6 +366,7 @@ impl Client {
                     }
                 }
                 (Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }, group) => {
+                    self.replies.insert((*sender, epoch));
                     earlier_list.iter().for_each(|list| group.as_mut().unwrap().handle_earlier_list(*sender, list));
                     group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply)
                 }
@@ -387,16 +390,17 @@ impl Client {
             let cells = stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true);
             let line_rows = lines.map(|line| network.commits[line as usize].rows.clone());
             for Range { start, end } in line_rows.chain(cells.map(|(row, _)| row..row + 1)) {
-                (has_expiry, stream.has_expiry) = (true, true);
+                has_expiry = true;
                 for (_, cell) in network.rows[start as usize..end as usize].iter().filter(|(id, _)| id.client == writer)
                 {
                     if let Cell::Group { texts, .. } = cell {
                         self.expired_indices.extend(texts);
+                        stream.expired_index = stream.expired_index.max(texts.last().copied());
                     }
                 }
             }
             for (row, cell_round) in Vec::from_iter(stream.unread_cells.extract_if(.., |_, _| rng.random_bool(0.6))) {
-                let Cell::Group { body, texts, .. } = &network.rows[row as usize].1 else {
+                let Cell::Group { body, texts, key } = &network.rows[row as usize].1 else {
                     panic!("row {row} has a notice")
                 };
                 let (id, link_key) =
@@ -406,7 +410,15 @@ impl Client {
                     cell.iter().for_each(|_| self.conversation.outgoing.record_group_row(id, row));
                     continue;
                 }
-                if matches!(cell, Some(OpenedCell::Rejected)) && group.list_writers().contains(&writer) {
+                let epochs = group.epochs.values().map(|known| &known.epoch);
+                let mut later_epochs =
+                    epochs.skip_while(|epoch| epoch.key.as_ref().map(Secret::expose_bytes) != Some(key));
+                let follows_own_removal = later_epochs
+                    .find(|epoch| !epoch.writers.contains(&writer))
+                    .is_some_and(|epoch| epoch.writers.is_empty());
+                if matches!(cell, Some(OpenedCell::Rejected))
+                    && (follows_own_removal || group.list_writers().contains(&writer))
+                {
                     self.excluded_indices.extend(texts);
                 }
                 if let Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text }) = cell {
@@ -431,7 +443,7 @@ impl Client {
             let get_row = |&line: &u64| network.commits.get(line as usize).map_or(0, |Commit { rows, .. }| rows.start);
             let lowest_pending_row =
                 stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
-            let retention_rounds = if stream.has_expiry { network.retention_rounds } else { u64::MAX };
+            let retention_rounds = if stream.expired_index.is_some() { network.retention_rounds } else { u64::MAX };
             let watermark = Watermark { round, retention_rounds, lowest_pending_row, lowest_scheduled_row: None };
             let watermark = Some(group.adjust_watermark(writer, watermark));
             stream.incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(writer));
@@ -443,10 +455,9 @@ impl Client {
                     .derive_sealing_secret(qpost_fixtures::get_network())
                     .open_message(&sender, message.chunks, &bytes)
                     .unwrap();
-                self.inbox.push(ShownText {
-                    index: text.split(' ').next().unwrap().parse().unwrap(),
-                    missing_count: message.missing_count,
-                });
+                let index = text.split(' ').next().unwrap().parse().unwrap();
+                stream.expired_index.take_if(|expired_index| *expired_index < index);
+                self.inbox.push(ShownText { index, missing_count: message.missing_count });
             }
             stream.apply_actions(actions);
         }

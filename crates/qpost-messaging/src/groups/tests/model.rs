@@ -22,7 +22,8 @@ const CLIENT_COUNT: u32 = 5;
 const FAULTY_ROUNDS: Round = 170;
 const TOTAL_ROUNDS: Round = 260;
 const DELETION_RATE: f64 = 0.4;
-const PAIRED_SEED_FLAG: u64 = 1 << 63;
+/// If the events have stopped every text until this round, each client writes one.
+const LAST_TEXT_ROUND: Round = 230;
 
 pub enum Cell {
     Notice {
@@ -98,6 +99,8 @@ enum Invariant {
     HeldTextStays,
     /// A member shows no cell that follows its writer's removal, once it knows of that.
     RemovedWriterIsSilent,
+    /// After a confirmation, the owner starts an epoch for writing only once each member has replied, or the user has decided.
+    AllMembersReply,
     /// The owner removes only the members for which it has a cause.
     NoFalseRemoval,
     /// Each text is shown once, and those of one writer in their order, unless one was reported as missing.
@@ -161,6 +164,8 @@ struct Model {
     silent_ids: BTreeSet<ClientId>,
     /// The number of each epoch that a restored owner has started by a confirmation.
     confirmed_epochs: BTreeSet<u64>,
+    /// Those whose missing replies the user has skipped.
+    skipped_epochs: BTreeSet<u64>,
     /// The round of each closing at which the owner had no other member, or had yet to read its original's snapshots.
     immediate_closing_rounds: Vec<Round>,
     /// The texts that an owner has held at its closing, because the replies to its confirmation have timed out.
@@ -213,6 +218,7 @@ impl Model {
             departures: Vec::new(),
             silent_ids: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
+            skipped_epochs: BTreeSet::new(),
             immediate_closing_rounds: Vec::new(),
             unverified_texts: BTreeSet::new(),
             disrupted_ids: BTreeSet::new(),
@@ -347,7 +353,7 @@ impl Model {
 
     fn restore_client(&mut self, id: ClientId) {
         let Some(backup) = &self.backups[id.0 as usize] else { return };
-        self.clients[id.0 as usize] = backup.restore_backup(self.network.round, &mut self.rng);
+        self.clients[id.0 as usize] = backup.restore_backup(&mut self.rng);
         self.restore_rounds.insert(id, self.network.round);
         self.disrupted_ids.extend(iter_ids().filter(|&other| other == id || id == OWNER));
         self.log_event(format!("restore {id}"));
@@ -446,7 +452,7 @@ impl Model {
                 let events = [(1, OWNER, 10), (2, id, 24), (20, id, 0), (45, OWNER, 12)];
                 self.scheduled_events.extend(events.map(|(delay, id, kind)| (round + delay, id, kind)));
             }
-            28 if round > 140 => {
+            28 if round > 140 && self.texts.iter().any(|text| text.is_sent) => {
                 self.write_text(OWNER);
                 let is_restored = self.get_owner_group().ownership.as_ref().unwrap().restored_change_count.is_some();
                 if is_restored || self.list_member_ids(OWNER).len() == 1 {
@@ -505,7 +511,23 @@ impl Model {
         let is_closing_unverified = client.group.as_ref().is_some_and(|group| {
             group.is_owned() && group.membership == Membership::Left && group.is_awaiting_replies()
         });
+        let collection_epoch = client
+            .group
+            .as_ref()
+            .filter(|group| group.is_owned() && group.is_collecting_lists())
+            .map(|group| group.newest_epoch);
         client.read_mailbox(network, rng);
+        // The member to which the owner has just given a key, without its reply or the user's decision.
+        let silent_id = collection_epoch.filter(|number| !self.skipped_epochs.contains(number)).and_then(|number| {
+            let group =
+                client.group.as_ref().filter(|group| group.newest_epoch > number && group.confirmed_epoch == number)?;
+            let has_replied = |id| id == OWNER || client.replies.range((id, number)..=(id, u64::MAX)).next().is_some();
+            group
+                .members
+                .iter()
+                .find(|member| member.first_epoch <= number && !has_replied(member.id))
+                .map(|member| member.id)
+        });
         let ownership = client.group.as_ref().and_then(|group| group.ownership.as_ref());
         if is_closing_unverified && ownership.is_some_and(|ownership| ownership.reply_wait == ReplyWait::TimedOut) {
             let held_now = client.held_indices.iter().filter(|&(_, &round)| round >= network.round);
@@ -535,6 +557,7 @@ impl Model {
         self.check_invariant(Invariant::RemovedWriterIsSilent, late_row.is_none(), || {
             format!("{id} reads {late_row:?}")
         });
+        self.check_invariant(Invariant::AllMembersReply, silent_id.is_none(), || format!("{silent_id:?}"));
         if id == OWNER {
             self.record_owner_report();
         }
@@ -580,7 +603,10 @@ impl Model {
             }
         } else if obstacle == Some(Obstacle::UnconfirmedMembers) && !is_restored && self.rng.random_bool(rate) {
             self.log_event("continue without the missing replies".into());
-            self.get_owner_group().confirm_members().unwrap();
+            let owner = self.get_owner_group();
+            owner.confirm_members().or_else(|_| owner.confirm_members()).unwrap();
+            let number = owner.newest_epoch;
+            self.skipped_epochs.insert(number);
         } else if obstacle.is_none() {
             // A restored owner may not know that its original has begun to add a client.
             let newest = self.clients.iter().flat_map(|client| &client.group).map(|group| group.newest_epoch).max();
@@ -609,6 +635,9 @@ impl Model {
         let has_faults = round < FAULTY_ROUNDS;
         if has_faults {
             self.inject_events(kinds);
+        }
+        if round == LAST_TEXT_ROUND && !self.texts.iter().any(|text| text.is_sent) {
+            iter_ids().for_each(|id| self.write_text(id));
         }
         // A deletion matters most in a burst of texts whose outcomes are late.
         let is_burst = has_faults && self.deletion_rate > 0.0 && (FAULTY_ROUNDS - round) % 40 < 6;
@@ -839,11 +868,7 @@ fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletio
     if !model.violations.is_empty() && removed_rule.is_none() {
         println!("seed {seed}: {:?}\n{}", model.violations, model.describe_run());
     }
-    if !model.texts.iter().any(|text| text.is_sent) {
-        // Its events have stopped every writer, so it has checked little. The other seed of its pair must send a text.
-        assert!(seed < PAIRED_SEED_FLAG, "seed {seed} has sent nothing");
-        model.violations.extend(list_violations_with_deletions(seed | PAIRED_SEED_FLAG, removed_rule, deletion_rate));
-    }
+    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing");
     model.violations
 }
 
@@ -865,7 +890,8 @@ fn formerly_failing_seeds_violate_no_invariant() {
         1859, 5570, 5949, 6110, 9188, 21571, 25238, 26589, 26816, 27161, 27221, 28362, 31510, 32509, 33054, 36955,
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
         70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
-        205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885,
+        205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885, 331834, 332010, 336361,
+        342300, 343822, 349537, 350845, 351968, 355304,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);
@@ -913,6 +939,7 @@ fn removing_any_rule_violates_an_invariant() {
         (Rule::HoldAfterConfirmation, Invariant::Secrecy, 59),
         (Rule::SaveOwnSnapshotFirst, Invariant::NoLoss, 4234),
         (Rule::ResendAfterRollback, Invariant::NoLoss, 15),
+        (Rule::AwaitAllReplies, Invariant::AllMembersReply, 49),
         (Rule::ReportLoss, Invariant::NoLoss, 67),
         (Rule::IgnoreErasedKey, Invariant::NoFalseGap, 29),
         (Rule::AwaitEarlierMembership, Invariant::Order, 30),

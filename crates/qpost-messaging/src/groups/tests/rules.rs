@@ -31,11 +31,13 @@ fn new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition
         writer.update_audiences(&mut conversation.outgoing);
         let permit = poll_permit(&mut writer, &conversation, 8);
         assert_eq!(permit.is_some(), is_told, "W305, S609: a cell follows the addition");
-        let Some(permit) = permit else { continue };
-        assert_eq!(permit.key.expose_bytes(), get_key(&owner, 2));
+        assert!(permit.as_ref().is_none_or(|permit| permit.key.expose_bytes() == get_key(&owner, 2)));
+        // A writer that lacks the time of the addition reports any text.
+        let omissions =
+            permit.map_or(vec![Omission { epoch: 1, unix_millis: round * 60_000 }], |permit| permit.omissions);
         let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
         let notices = [(); 2].map(|()| {
-            newcomer.handle_omissions(MEMBER, &permit.omissions);
+            newcomer.handle_omissions(MEMBER, &omissions);
             newcomer.poll_loss()
         });
         assert_eq!(notices, [is_told, false]);
@@ -473,6 +475,10 @@ fn apply_snapshots(owner: &mut Group, members: &mut [Group]) {
     members.iter_mut().for_each(|member| member.handle_snapshot(take_snapshot(owner, member.own_id), 0));
 }
 
+fn confirm_causes(owner: &mut Group) {
+    assert_eq!([(); 2].map(|()| owner.confirm_members()), [Err(ChangeError::UnstatedCauses), Ok(())]);
+}
+
 fn list_member_ids(group: &Group) -> Vec<u32> {
     group.list_members().iter().map(|member| member.id.0).collect()
 }
@@ -501,7 +507,7 @@ fn restored_owner_writes_only_after_a_reply_has_restored_a_removal() {
 fn writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member() {
     let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
     (11..100).for_each(|round| apply_reading(&mut owner, round));
-    owner.confirm_members().unwrap();
+    confirm_causes(&mut owner);
     apply_reading(&mut owner, 100);
     apply_snapshots(&mut owner, &mut members);
     assert!(can_send_text(&owner, 100) && !can_send_text(&members[0], 100), "L531");
@@ -595,7 +601,7 @@ fn owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag_once_its_us
     let removal = ConfirmationCause::ReportedRemoval { sender: MEMBER, id: OTHER };
     let addition = ConfirmationCause::ReportedAddition { sender: MEMBER, id: ClientId(9) };
     assert_eq!(owner.list_confirmation_causes(), [removal, addition]);
-    owner.confirm_members().unwrap();
+    confirm_causes(&mut owner);
     assert_eq!(list_member_ids(&owner), [0, 1], "L531");
     assert_eq!(owner.find_snapshot_recipient(), Some((ClientId(9), true)), "W702");
     apply_reading(&mut owner, 12);
@@ -786,7 +792,7 @@ fn late_list_without_a_tag_stops_all_writers_until_the_user_has_added_its_remove
     owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
     members[0].member_lists[0].tag = [0; 16];
     (11..100).for_each(|round| apply_reading(&mut owner, round));
-    owner.confirm_members().unwrap();
+    confirm_causes(&mut owner);
     apply_reading(&mut owner, 100);
     apply_snapshots(&mut owner, &mut members);
     deliver_reply(&mut members[0], &mut owner);
@@ -860,8 +866,6 @@ fn list_omissions_after_two_additions(round: Round) -> Vec<Omission> {
 #[test]
 fn newcomer_learns_no_time_of_a_text_from_before_its_addition() {
     assert!(list_omissions_after_two_additions(1).is_empty(), "S609");
-    let ids = [1000, 80_000_000].map(|millis| Outgoing::default().allocate_group_id(86_400_000 + millis, 0));
-    assert_eq!(ids[0], ids[1], "S609: the next header and the floor have the time");
 }
 
 /// Client 2 must be told of the text, and client 3 reads the same cell.
@@ -1000,4 +1004,256 @@ fn text_that_was_committed_in_the_round_of_its_writers_removal_is_not_held() {
     assert_eq!(writer.list_held_texts(&conversation.outgoing, 4), [0; 0], "W712");
     conversation.outgoing.record_group_row(SubmissionId { round: 3, ..SUBMISSION }, 29);
     assert_eq!(list_held_texts_after_search(&mut writer, &mut conversation, 5), [0; 0]);
+}
+
+#[test]
+fn addition_as_a_writer_invites_a_read_only_member_that_has_left() {
+    let (mut owner, mut member) = create_lagging_member(&mut Rng::seed_from_u64(52));
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: false }, 3);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    deliver_reply(&mut member, &mut owner);
+    member.leave_group();
+    owner.request_changes(&[Change::Add { id: MEMBER, is_writer: true }], 0).unwrap();
+    deliver_reply(&mut member, &mut owner);
+    apply_reading(&mut owner, 4);
+    member.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    assert_eq!((member.membership, list_member_ids(&owner)), (Membership::Invited, vec![0, 1, 2]), "W713");
+}
+
+/// Client 2 is added in rounds 2 and 6.
+#[test]
+fn member_that_was_added_again_is_told_of_a_text_that_has_omitted_its_earlier_membership() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(53));
+    let mut member = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+    apply_change(&mut owner, Change::Remove(OTHER), 4);
+    apply_change(&mut owner, Change::Add { id: OTHER, is_writer: true }, 6);
+    member.handle_snapshot(take_snapshot(&mut owner, OTHER), 0);
+    let notices = [(1, 1), (4, 5), (1, 3)].map(|(epoch, round)| {
+        member.handle_omissions(MEMBER, &[Omission { epoch, unix_millis: round * 60_000 }]);
+        member.poll_loss()
+    });
+    assert_eq!(notices, [false, false, true], "L714");
+}
+
+#[test]
+fn writer_that_has_left_repeats_its_reply_until_it_has_the_notice_of_its_removal() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(54));
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 4, 41).unwrap();
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    deliver_snapshots(&mut owner);
+    writer.leave_group();
+    // The notice and the first reply expire unread.
+    writer.poll_reply(SUBMISSION);
+    for (count, is_due) in [(2, true), (4, false)] {
+        writer.handle_outcome(SUBMISSION, CellOutcome::Delivered { row_count: 50 });
+        apply_reading(&mut writer, count << 20);
+        assert_eq!(writer.is_reply_due(), is_due, "W715");
+        if is_due {
+            deliver_reply(&mut writer, &mut owner);
+            writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
+            assert_eq!(writer.list_held_texts(&conversation.outgoing, 2 << 20), [4]);
+        }
+    }
+}
+
+#[test]
+fn member_is_told_once_its_epoch_has_ended_after_an_undecryptable_cell_of_the_owner() {
+    for has_undecrypted_cell in [false, true] {
+        let (_, mut member) = create_lagging_member(&mut Rng::seed_from_u64(55));
+        if has_undecrypted_cell {
+            member.handle_undecrypted_cell(ClientId(0), 30);
+        }
+        let notices = [4, 2 << 20].map(|round| {
+            apply_reading(&mut member, round);
+            member.has_expired_last_key()
+        });
+        assert_eq!(notices, [false, has_undecrypted_cell], "L716");
+    }
+}
+
+#[test]
+fn restored_owner_tells_a_writer_that_its_backup_blocks_and_its_original_has_added() {
+    for is_writer in [false, true] {
+        let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer }]);
+        deliver_reply(&mut member, &mut owner);
+        assert_eq!(owner.is_removed_writer(ClientId(3)), is_writer, "S717");
+    }
+}
+
+/// Client 3 is added in round 4, and reads the second text.
+#[test]
+#[should_panic(expected = "S609")]
+fn newcomer_learns_no_time_from_the_identifier_of_an_earlier_text() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(56));
+    let (mut outgoing, rng) = (Outgoing::default(), &mut Rng::seed_from_u64(0));
+    let [_, payload] = [3, 5].map(|round| {
+        if round == 5 {
+            apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
+        }
+        let id = outgoing.allocate_id(round * 60_000, 0);
+        let sealed = seal_text(&owner, id, "text", rng);
+        outgoing.handle_new_message(id, round, round * 60_000, &sealed);
+        outgoing.poll_group_payload(SubmissionId { round, ..SUBMISSION }, &[(id, sealed)].into())
+    });
+    let time_bytes = (180_u64 << 32).to_le_bytes();
+    assert!(!qpost_protocol::codec::encode(&payload).windows(8).any(|bytes| bytes == time_bytes), "S609");
+}
+
+/// Returns an owner from release 0.4.0, and member 1, whose list without a tag omits client 2.
+fn forge_untagged_list() -> (Group, Group) {
+    let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Add { id: ClientId(3), is_writer: true }]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    member.member_lists[0].members.retain(|member| member.id < OTHER);
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!(owner.list_confirmation_causes(), [ConfirmationCause::ReportedRemoval { sender: MEMBER, id: OTHER }]);
+    (owner, member)
+}
+
+#[test]
+fn removal_of_its_sender_rejects_a_report_without_a_tag() {
+    let (mut owner, mut member) = forge_untagged_list();
+    owner.request_changes(&[Change::Remove(MEMBER)], 0).unwrap();
+    deliver_reply(&mut member, &mut owner);
+    owner.confirm_members().unwrap();
+    assert_eq!((list_member_ids(&owner), owner.list_confirmation_causes()), (vec![0, 2], vec![]), "S608");
+}
+
+#[test]
+fn confirmation_decides_only_stated_reports_and_their_sender_gets_no_further_one() {
+    let (mut owner, mut member) = forge_untagged_list();
+    assert_eq!(owner.confirm_members(), Err(ChangeError::UnstatedCauses));
+    for id in [8, 9].map(ClientId) {
+        member.member_lists[0].members.push(Member { id, is_writer: true, first_epoch: 1 });
+        deliver_reply(&mut member, &mut owner);
+        if id == ClientId(8) {
+            confirm_causes(&mut owner);
+        }
+    }
+    assert_eq!(owner.list_confirmation_causes(), [], "S608");
+}
+
+#[test]
+fn restored_owner_repeats_a_change_to_read_only_unless_its_user_has_undone_that() {
+    for is_undone in [false, true] {
+        let (mut owner, mut members) = confirm_outdated_list(&[Change::Add { id: OTHER, is_writer: false }]);
+        if is_undone {
+            owner.request_changes(&[Change::Add { id: OTHER, is_writer: true }], 0).unwrap();
+        }
+        members.iter_mut().for_each(|member| deliver_reply(member, &mut owner));
+        apply_reading(&mut owner, 11);
+        apply_snapshots(&mut owner, &mut members);
+        assert_eq!(members.each_ref().map(|member| can_send_text(member, 12)), [true, is_undone], "W718");
+    }
+}
+
+/// The original has added client 3 and removed client 2. Only client 3 has read that, and the backup lacks it.
+#[test]
+#[should_panic(expected = "L531")]
+fn restored_owner_learns_a_removal_that_only_a_later_member_has_read() {
+    let (mut original, member) = create_lagging_member(&mut Rng::seed_from_u64(57));
+    let mut members = [member, Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut original, OTHER)).unwrap()];
+    members[1].accept_invitation();
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Add { id: ClientId(3), is_writer: true }, 3);
+    apply_change(&mut original, Change::Remove(OTHER), 4);
+    let mut newcomer =
+        Group::from_snapshot(ClientId(3), ClientId(0), take_snapshot(&mut original, ClientId(3))).unwrap();
+    newcomer.accept_invitation();
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 9);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 10);
+    apply_snapshots(&mut restored, &mut members);
+    members.iter_mut().for_each(|member| deliver_reply(member, &mut restored));
+    apply_reading(&mut restored, 11);
+    deliver_snapshots(&mut restored);
+    assert!(!(can_send_text(&restored, 12) && list_member_ids(&restored).contains(&2)), "L531");
+}
+
+#[test]
+fn writer_that_has_missed_the_snapshot_before_an_addition_uses_its_key() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(58));
+    let mut conversation = Conversation::default();
+    apply_reading(&mut writer, 3);
+    let id = conversation.outgoing.allocate_id(0, 0);
+    writer.record_audience(id, 0);
+    conversation.outgoing.handle_new_message(id, 0, 0, &seal_text(&writer, id, "text", &mut Rng::seed_from_u64(0)));
+    apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 0);
+    assert_eq!(writer.list_held_texts(&conversation.outgoing, 5), [0; 0], "W719");
+    assert_eq!(poll_permit(&mut writer, &conversation, 5).unwrap().key.expose_bytes(), get_key(&owner, 2));
+}
+
+/// Returns the result of sealing a text that disappears at `writer` after a reading in `round`.
+fn escrow_text(writer: &mut Group, round: Round) -> (Round, SealedMessage) {
+    apply_reading(writer, round);
+    let (round, message_key) = writer.find_escrow_key().unwrap();
+    let recipient = qpost_protocol::contact::Contact { id: MEMBER, name: String::new(), message_key };
+    let (content, rng) = (CompressedContent::from_text("text"), &mut Rng::seed_from_u64(round));
+    (round, SealedMessage::seal_content(&recipient, MessageId(1), &content, rng))
+}
+
+/// The device is seized after round 299, and then claims to know only the first epoch, and leaves.
+#[test]
+fn exclusion_opens_no_text_that_had_disappeared_before() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(59));
+    let mut texts = Vec::from([91, 100, 105].map(|round| escrow_text(&mut writer, round)));
+    let list_open_flags = |writer: &Group, texts: &[(Round, SealedMessage)]| {
+        Vec::from_iter(
+            texts.iter().map(|(round, sealed)| writer.open_escrowed_message(MessageId(1), *round, sealed).is_some()),
+        )
+    };
+    let deliver_snapshot = |owner: &mut Group, writer: &mut Group, round| {
+        let Notice::Snapshot(snapshot) = owner.poll_snapshot(MEMBER, SubmissionId { round, ..SUBMISSION }) else {
+            unreachable!()
+        };
+        writer.handle_snapshot(snapshot, 0);
+    };
+    apply_change(&mut owner, Change::Remove(MEMBER), 100);
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 101);
+    deliver_snapshot(&mut owner, &mut writer, 106);
+    assert_eq!(list_open_flags(&writer, &texts), [false, true, true]);
+    deliver_reply(&mut writer, &mut owner);
+    writer.update_audiences(&mut Outgoing::default());
+    texts.push(escrow_text(&mut writer, 290));
+    owner.handle_reply(MEMBER, (1, 0), Reply::Outdated);
+    deliver_snapshot(&mut owner, &mut writer, 300);
+    assert_eq!(list_open_flags(&writer, &texts), [false; 4]);
+    owner.handle_reply(MEMBER, (101, 0), Reply::Left);
+    apply_reading(&mut owner, 301);
+    deliver_snapshot(&mut owner, &mut writer, 302);
+    assert!(writer.has_released_escrow_key() && list_open_flags(&writer, &texts) == [false; 4]);
+}
+
+/// The text was submitted in round 1, and confirmed after the removal in round 3.
+#[test]
+fn deleted_text_is_certainly_rejected_only_if_its_lines_have_not_expired() {
+    for (round, is_certain) in [(5, true), (2 << 20, false)] {
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(60));
+        let mut conversation = Conversation::default();
+        send_text(&mut writer, &mut conversation, 1, 31).unwrap();
+        conversation.outgoing.detach_message(1);
+        apply_change(&mut owner, Change::Remove(MEMBER), 3);
+        writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 40);
+        assert!(writer.list_rejected_deleted_texts(&conversation.outgoing).is_empty());
+        list_held_texts_after_search(&mut writer, &mut conversation, round);
+        let texts = writer.list_rejected_deleted_texts(&conversation.outgoing);
+        assert_eq!(Vec::from_iter(texts.iter().map(|text| text.is_certain)), [is_certain]);
+    }
+}
+
+#[test]
+fn removal_that_is_queued_behind_a_text_and_an_addition_is_in_the_next_epoch() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(61));
+    let [first, second] = [3, 4].map(|id| Change::Add { id: ClientId(id), is_writer: true });
+    owner.request_changes(&[first], 0).unwrap();
+    owner.record_audience(MessageId(1), 0);
+    owner.request_changes(&[second, Change::Remove(OTHER)], 0).unwrap();
+    let lists = [3, 4].map(|round| {
+        apply_reading(&mut owner, round);
+        Vec::from_iter(owner.members.iter().map(|member| member.id.0))
+    });
+    assert_eq!(lists, [vec![0, 1, 3], vec![0, 1, 3, 4]]);
 }
