@@ -10,6 +10,6 @@ and the later ones not at all.
 **Fix.** If the requested threshold suits the members alone, and keeps more rows, the restart omits the former members. They join afterwards, as fast as the stored mail lets t rise. Otherwise
 `restart sign` names that threshold. A restart still keeps the highest earlier t by default, since only the organizer lowers it.
 
-**Test.** `restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names` lost 45 rows before.
+**Test.** `restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names` lost 45 rows before, with a minority of five. It now has a stalled minority of eight, and also reads the mail after all have joined.
 
 **Cost.** The omitted servers stop only once they have learned of the restart, and their senders resend what they have delivered until then.

@@ -3,6 +3,7 @@
 //! Only members vote, so a removed server cannot end a stall by returning. The floor keeps enough absent members that
 //! any 70% of the recent servers include a consensus quorum.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use qpost_protocol::parameters::{get_crash_tolerance, get_ledger_quorum};
@@ -123,6 +124,7 @@ impl LedgerState {
         // The rounding of 30% makes `has_turn_quorum` need one more member after some joins, and a removal is final.
         let needs_all = |join_count| !self.has_turn_quorum(present_count + join_count, absent_count.saturating_sub(1));
         self.rules >= Rules::V5
+            && present_count + 1 < self.member_peak.get_max_count()
             && self.has_turn_quorum(present_count + 1, absent_count)
             && (1..=ROUNDING_PERIOD_JOINS).any(needs_all)
             && self.survives_loss_of_silent(self.members.len() + 1)
@@ -134,8 +136,23 @@ impl LedgerState {
         peak_count - get_crash_tolerance(peak_count) >= get_ledger_quorum(member_count)
     }
 
-    /// Removes the silent members above the peak once they are too few for a change of turn.
+    /// Removes one long absent member above the peak for each of `absence_count` further absences. Those members may be lost, and
+    /// the floor would keep them in place of a group that only starts to sleep.
+    pub(super) fn remove_displaced_surplus(&mut self, absence_count: usize) {
+        let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());
+        let mut earlier =
+            Vec::from_iter(self.members.iter().filter(|(_, member)| member.missed_commit_count > DEPARTURE_COMMITS));
+        earlier.sort_by_key(|(_, member)| Reverse(member.missed_commit_count));
+        let removed: ServerSet = earlier.iter().take(surplus_count.min(absence_count)).map(|(id, _)| **id).collect();
+        if self.rules >= Rules::V5 {
+            self.remove_members(|id, _| removed.contains(id));
+        }
+    }
+
+    /// Removes the silent members above the peak as others become silent, or once they are too few for a change of turn.
     pub(super) fn remove_surplus_members(&mut self) {
+        let is_newly_silent = |member: &&Member| member.missed_commit_count == DEPARTURE_COMMITS;
+        self.remove_displaced_surplus(self.members.values().filter(is_newly_silent).count());
         let (present_count, silent_count) = self.count_present_and_silent();
         if self.rules >= Rules::V5 && !self.has_turn_quorum(present_count, silent_count) {
             let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());

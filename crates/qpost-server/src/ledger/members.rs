@@ -289,6 +289,7 @@ impl LedgerState {
         if let Some(member) = self.members.get_mut(&departure.server) {
             (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
         }
+        self.remove_displaced_surplus(1);
         if 5 * self.get_active_members().len() < 4 * self.members.len() && self.count_members_above_floor() > 0 {
             self.member_peak.notice_stages.insert(departure.server, self.stage);
             self.remove_members(|id, _| id == departure.server);

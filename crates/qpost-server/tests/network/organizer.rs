@@ -312,19 +312,21 @@ fn second_servers_of_five_operators_rejoin_together_after_a_restart() {
 
 /// The organizer restarts servers 0 to 4, and then reaches only the others, which still run.
 fn split_network(seed: u64) -> Cluster {
-    split_servers(seed, 16)
+    split_servers(seed, 5, 16)
 }
 
-fn split_servers(seed: u64, server_count: usize) -> Cluster {
+fn split_servers(seed: u64, minority_count: usize, server_count: usize) -> Cluster {
     let mut cluster =
         Cluster::start_network(seed, server_count, ParameterChanges { client_capacity: Some(8), ..Default::default() });
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     (0..2).for_each(|client| cluster.stop_client(client));
-    cluster.simulation.partition_hosts(&[&hosts[..5], &[cluster.organizer_host]].concat(), &hosts[5..]);
+    cluster
+        .simulation
+        .partition_hosts(&[&hosts[..minority_count], &[cluster.organizer_host]].concat(), &hosts[minority_count..]);
     cluster.run_rounds(3);
     let (order, _) = sign_restart(&mut cluster, Some(1)).unwrap();
     cluster.submit_order(order).unwrap();
-    cluster.crash_servers(0..5);
+    cluster.crash_servers(0..minority_count);
     cluster.simulation.heal_partitions();
     cluster
 }
@@ -391,22 +393,29 @@ fn survey_restarted_part(cluster: &mut Cluster) -> qpost_admin::restart::Survey 
 /// The minority has re-encoded its rows. The 25 founders keep t = 5, under which its five holders are too few.
 #[test]
 fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names() {
-    let mut cluster = split_servers(22, 25);
+    let mut cluster = split_servers(22, 8, 28);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
-    cluster.simulation.partition_hosts(&[&hosts[..5], &clients].concat(), &hosts[5..]);
-    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.simulation.partition_hosts(&[&hosts[..8], &clients].concat(), &hosts[8..]);
+    (0..8).for_each(|server| cluster.restart_server(server));
     cluster.start_client(0);
     cluster.send_text(0, 1);
     cluster.run_rounds(20);
     assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
     cluster.stop_client(0);
+    cluster.crash_servers(5..8);
+    cluster.run_rounds(2);
     let survey = survey_restarted_part(&mut cluster);
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
     assert!(plan.threshold == 5 && plan.count_lost_rows(&survey.ledger) > 0, "plan is {plan:?}");
     let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
-    let (_, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    let (order, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
+    cluster.submit_order(order).unwrap();
+    cluster.simulation.heal_partitions();
+    cluster.wait_for_status(0, 80, |status| (status.member_count, status.threshold) == (25, 5));
+    cluster.start_client(1);
+    cluster.assert_all_read(20);
 }
 
 #[test]

@@ -120,3 +120,41 @@ fn new_server_replaces_no_needed_sleeping_member_while_the_threshold_cannot_rise
     state.epochs.earlier.clear();
     assert_eq!((state.try_join(end), state.threshold), (Ok(()), 11));
 }
+
+/// Returns whether the ledger decides after `lost_count` servers were lost and `join_count` have joined, if one group then
+/// sleeps and another stops as it returns. 70% of `server_count` run throughout.
+fn survives_turn_after_replacements(
+    healthy: &LedgerState,
+    admissions: &[ServerAdmission],
+    (lost_count, join_count): (u16, u16),
+    has_notices: bool,
+) -> bool {
+    let (mut state, server_count) = (healthy.clone(), healthy.members.len() as u16);
+    let (end, group_size) = (server_count + join_count, 3 * server_count / 10 + join_count - lost_count);
+    state.record_commits(8, &create_set(lost_count..server_count));
+    admissions[server_count.into()..end.into()].iter().for_each(|server| state.add_member(server));
+    state.record_commits(15, &create_set(lost_count..end));
+    for server in create_set(end - group_size..end).iter().filter(|_| has_notices) {
+        state.record_departure(&Departure { server, round: state.round });
+    }
+    state.record_commits(10, &create_set(lost_count..end - group_size));
+    state.has_ledger_quorum(&create_set(lost_count + group_size..end))
+}
+
+#[test]
+fn lost_members_that_joins_have_kept_displace_no_member_of_a_later_sleeping_group() {
+    let admissions = Vec::from_iter((0..70).map(|id| create_admission(id, &format!("operator{id}"))));
+    for server_count in 7..=50 {
+        let mut healthy = create_minute_state(server_count);
+        healthy.record_commits(1, &create_set(0..server_count));
+        let earlier = LedgerState { rules: Rules::V4, ..healthy.clone() };
+        let all_counts = (1..=3 * server_count / 10).flat_map(|lost| (1..=lost).map(move |joined| (lost, joined)));
+        for (counts, has_notices) in all_counts.flat_map(|counts| [(counts, false), (counts, true)]) {
+            let survives = |state| survives_turn_after_replacements(state, &admissions, counts, has_notices);
+            assert!(
+                survives(&healthy) || (counts.1 < counts.0 && !survives(&earlier)),
+                "server_count is {server_count}, counts is {counts:?}, and has_notices is {has_notices}"
+            );
+        }
+    }
+}
