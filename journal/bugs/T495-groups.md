@@ -52,7 +52,7 @@ The last two corrections were wider than their reasons, and have since changed w
 | `AllMembersReply` is new. | Nothing checked the wait for the replies. |
 
 New seeds then showed [S701](S701-invitation-of-a-backup.md), [S703](S703-snapshot-of-a-backup.md), [L704](L704-closing-hides-the-writers.md), [L711](L711-masked-confirmation.md),
-[L714](L714-omission-of-an-earlier-membership.md), [W715](W715-departure-before-an-exclusion.md), [L716](L716-late-notice-of-a-missed-key.md), [S717](S717-writer-that-a-backup-blocks.md) and [W719](W719-needless-hold.md).
+[L714](L714-omission-of-an-earlier-membership.md), [W715](W715-departure-before-an-exclusion.md), [L716](L716-late-notice-of-a-missed-key.md), [S717](S717-writer-that-a-backup-blocks.md), [W719](W719-needless-hold.md) and [L824](L824-rejection-after-a-confirmation.md).
 Another model reviewed the first of these changes. It found the timeout, the seeds without a text, and one directed test too loose, and those are now as listed.
 
 The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.

@@ -66,16 +66,14 @@ pub enum ConfirmationCause {
 }
 
 impl Group {
-    /// Returns the owner's state if that is restored from release 0.4.0, and `sender` is a member whose report is not decided.
+    /// Returns the owner's state if that is from release 0.4.0, and `sender` is a member whose report is not decided.
     fn find_untagged_ownership(&self, sender: ClientId) -> Option<&Ownership> {
         let is_listed = |members: &[Member]| members.iter().any(|member| member.id == sender);
         let is_undecided = |owner: &Ownership| !owner.reports.decided_ids.contains(&sender);
         let is_member = is_listed(&self.members)
             && is_listed(&self.list_members())
             && self.ownership.as_ref().is_some_and(is_undecided);
-        self.ownership
-            .as_ref()
-            .filter(|owner| is_member && (1..=self.confirmed_epoch).contains(&owner.first_tagged_epoch))
+        self.ownership.as_ref().filter(|owner| is_member && owner.first_tagged_epoch > 0)
     }
 
     /// Applies the `list` in a reply of `sender` if this client has issued it, or keeps it for the user if release 0.4.0 can have.

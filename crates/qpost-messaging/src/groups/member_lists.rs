@@ -102,7 +102,7 @@ impl Group {
 
     /// Keeps the caller's `setting` for the replies if no snapshot since release 0.4.0 has stated one.
     pub fn record_untagged_setting(&mut self, setting: TimerSetting) {
-        if self.tagged_setting.is_none() && self.membership == super::Membership::Joined {
+        if self.tagged_setting.is_none() && self.membership != super::Membership::Left && !self.is_owned() {
             self.record_setting(TaggedSetting { setting, tag: ListTag::default() });
         }
     }

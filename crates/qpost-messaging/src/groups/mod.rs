@@ -128,7 +128,10 @@ impl KnownEpoch {
 #[expect(clippy::large_enum_variant, reason = "no collection has it")]
 pub enum OpenedCell {
     /// Its writer or this client was removed before it was committed.
-    Rejected,
+    Rejected {
+        /// Whether a restored owner can lack that removal, so that the writer is never told. The caller gives the notice of loss.
+        is_lost: bool,
+    },
     /// Its parts are for this client.
     Accepted {
         /// The parts.
@@ -808,10 +811,11 @@ impl Group {
         let (known, CellContent { start, payload, mut omissions }) =
             self.iter_keys(writer).find_map(|(known, key)| Some((known, open_cell(key, id, link_key, body)?)))?;
         let mut later_epochs = self.epochs.range(known.epoch.number..).map(|(_, later)| &later.epoch);
-        if later_epochs.any(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row)
-            && is_rule_enabled!(RejectRemovedWriter)
-        {
-            return Some(OpenedCell::Rejected);
+        let exclusion =
+            later_epochs.find(|later| !later.writers.contains(&writer) && self.get_start_row(later.start) <= row);
+        if let Some(exclusion) = exclusion.filter(|_| is_rule_enabled!(RejectRemovedWriter)) {
+            let is_lost = exclusion.number < self.confirmed_epoch && self.list_writers().contains(&writer);
+            return Some(OpenedCell::Rejected { is_lost });
         }
         let is_first = start.previous_epoch.is_none_or(|number| number < known.first_member_epoch);
         let first_sequence = (is_first && is_rule_enabled!(OmitGapOfNewcomer)).then_some(start.sequence);

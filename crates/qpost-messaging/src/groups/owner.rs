@@ -160,7 +160,7 @@ pub(super) struct Ownership {
     pub is_sending_last_texts: bool,
     /// See [`Reading::list_key`].
     pub list_key: Option<Secret>,
-    /// The lists of earlier epochs have no tag, because this state was restored from release 0.4.0. It is `u64::MAX` from the
+    /// The lists of earlier epochs have no tag, because this state is from release 0.4.0. It is `u64::MAX` from the
     /// conversion until the next epoch.
     pub first_tagged_epoch: u64,
     /// That for the replies to its confirmation.
@@ -584,8 +584,12 @@ impl Group {
     /// Only a removal starts an epoch that can displace an undelivered key from the snapshots.
     pub(super) fn start_due_epoch(&mut self, reading: &Reading, rng: &mut Rng) {
         let is_confirmation = self.confirmed_epoch > self.newest_epoch;
-        let is_removal =
-            is_confirmation || (self.is_change_pending() && has_removal(&self.members, &self.list_members()));
+        // A member can reply only to a snapshot, which needs an epoch that has not ended.
+        let is_wait_renewed =
+            self.is_epoch_ended && self.membership == Membership::Joined && self.is_awaiting_replies();
+        let is_removal = is_confirmation
+            || is_wait_renewed
+            || (self.is_change_pending() && has_removal(&self.members, &self.list_members()));
         let writer_count = self.epochs.values().map(|known| known.epoch.writers.len()).fold(0, usize::max);
         let capacity = MIN_SNAPSHOT_EPOCHS * (MAX_WRITERS + 1 + EPOCH_OVERHEAD_WRITERS);
         let max_epoch_count = capacity / (writer_count + EPOCH_OVERHEAD_WRITERS) - RESERVED_EPOCHS;
@@ -610,7 +614,7 @@ impl Group {
         let end_round = end_round.map_or(0, |known| known.epoch.rounds.end.min(known.epoch.number + epoch_rounds));
         let is_renewal = ownership.changes.is_empty() && !is_closing && self.confirmed_epoch < self.newest_epoch;
         if ownership.restored_change_count.is_some()
-            || (is_awaiting_replies && !is_closing)
+            || (is_awaiting_replies && !is_closing && !is_wait_renewed)
             || (ownership.undelivered_epoch_count.min(self.epochs.len()) >= max_epoch_count && !is_removal)
             || (is_closing && !is_all_delivered && !is_confirmation && self.epochs.contains_key(&self.newest_epoch))
             || (self.members.is_empty() && ownership.changes.is_empty())
@@ -630,9 +634,10 @@ impl Group {
         if self.confirmed_epoch > number {
             (self.confirmed_epoch, self.missing_epoch) = (number, Some(number - 1));
             ownership.start_list_collection();
+        } else if is_wait_renewed {
+            self.confirmed_epoch = number;
         }
-        ownership.first_tagged_epoch =
-            ownership.first_tagged_epoch.min(if self.confirmed_epoch > 0 { number } else { 0 });
+        ownership.first_tagged_epoch = ownership.first_tagged_epoch.min(number);
         if has_removal(&self.members, &members) || self.confirmed_epoch == number {
             ownership.removal_epoch = number;
         }

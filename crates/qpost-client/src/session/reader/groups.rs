@@ -301,7 +301,8 @@ impl Reader {
                 Some(_) if client == self.secret.get_id() => {
                     records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?
                 }
-                Some(OpenedCell::Rejected) => {}
+                Some(OpenedCell::Rejected { is_lost: true }) => records.set_group_loss(id, true)?,
+                Some(OpenedCell::Rejected { .. }) => {}
                 Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text }) => {
                     let listed = Contact::from(admission);
                     let writer = Contact { id: resolve_local_id(&listed, |id| records.find_id_holder(id))?, ..listed };

@@ -102,6 +102,11 @@ impl Transaction<'_> {
         for cause in causes.into_iter().filter(|_| result.is_ok()) {
             if let ConfirmationCause::ReportedLifetime { lifetime_seconds, .. } = cause {
                 self.change_timer_setting(id, lifetime_seconds)?;
+                // The members have had that lifetime since before these were written.
+                let messages = self.load_complete_peer(id)?.conversation.outgoing.list_progress().into_iter();
+                let mut outbox_ids =
+                    messages.filter(|message| !message.is_saved).filter_map(|message| message.outbox_id);
+                outbox_ids.try_for_each(|outbox_id| self.update_sent_setting(id, outbox_id))?;
             }
         }
         Ok(result)
@@ -112,9 +117,11 @@ impl Transaction<'_> {
         if let Some((id, known)) =
             groups.iter().find(|(_, group)| (group.owner, group.id) == (Some(owner), snapshot.id))
         {
+            let old_setting = self.get_timer_setting(*id)?;
             self.recover_timer_setting(*id, snapshot.timer)?;
             let has_key = snapshot.epochs.iter().any(|epoch| epoch.key.is_some());
             let membership = self.update_group(*id, |_, group| {
+                group.record_untagged_setting(old_setting);
                 group.handle_snapshot(snapshot, row);
                 Ok(group.membership)
             })?;

@@ -2,7 +2,9 @@
 
 use std::sync::LazyLock;
 
-use qpost_messaging::groups::{Change, DropboxSize, Group, Reading};
+use qpost_messaging::groups::{Change, DropboxSize, Group, Member, Membership, Notice, Reading, Reply, V1Group};
+use qpost_messaging::messages::TimerSetting;
+use qpost_protocol::codec::decode;
 use qpost_protocol::keys::Secret;
 use qpost_protocol::row_writers::RowWriters;
 
@@ -151,7 +153,7 @@ fn key_of_an_epoch_is_erased_once_its_cells_have_expired_or_the_user_has_left() 
 }
 
 /// Returns the snapshot that invites `member` to a new group of `owner`.
-pub(super) fn create_invitation(owner: &Party, member: &Party, seed: u64) -> qpost_messaging::groups::Notice {
+pub(super) fn create_invitation(owner: &Party, member: &Party, seed: u64) -> Notice {
     let rng = &mut Rng::seed_from_u64(seed);
     let mut group = Group::create_group(owner.contact.id, format!("desk {seed}"), rng);
     group.request_changes(&[Change::Add { id: member.contact.id, is_writer: true }], 0).unwrap();
@@ -228,4 +230,57 @@ fn notice_of_an_expired_last_key_ends_with_the_next_snapshot() {
         [has_early_notice, has_notice()]
     });
     assert_eq!(notices, [[false, true]; 2]);
+}
+
+/// The member has its setting from release 0.4.0, and the owner's backup has an earlier one.
+#[test]
+fn upgraded_member_returns_its_setting_after_a_snapshot_with_an_earlier_one() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    member.accept_contact(&owner);
+    let Notice::Snapshot(mut snapshot) = create_invitation(&owner, &member, 0) else { unreachable!() };
+    let earlier = snapshot.timer.create_successor(Some(86_400), 1000);
+    let later = earlier.create_successor(Some(10), 2000);
+    let reply = member.update(|records| {
+        records.record_notice(owner.contact.id, &Notice::Snapshot(snapshot.clone()).into_bytes(), 1)?;
+        let id = records.list_group_ids()?[0];
+        records.recover_timer_setting(id, later)?;
+        snapshot.timer = earlier;
+        records.record_notice(owner.contact.id, &Notice::Snapshot(snapshot.clone()).into_bytes(), 2)?;
+        Ok(records.get_group(id)?.poll_reply(SubmissionId { round: 3, client: member.contact.id }))
+    });
+    let Notice::Reply { setting: Some(setting), .. } = reply else { panic!("the reply has no setting") };
+    assert!(encode(&setting).starts_with(&encode(&later)), "S822");
+}
+
+/// Returns a group of `owner` with `member` as release 0.4.0 has stored it after the end of its only epoch.
+fn create_converted_group(owner: ClientId, member: ClientId) -> Group {
+    let members = [owner, member].map(|id| Member { id, is_writer: true, first_epoch: 1 }).to_vec();
+    let (empty, absent) = (Vec::<()>::new(), None::<()>);
+    let identity = ([0_u8; 16], "desk", Some(owner), Membership::Joined, false, owner, members);
+    let ownership = Some((&empty, &empty, &empty, 0_usize, absent));
+    decode::<V1Group>(&encode(&(identity, &empty, 1_u64, true, [absent; 4], &empty, ownership))).unwrap().into()
+}
+
+#[test]
+fn reported_lifetime_applies_to_the_text_that_waits_for_its_confirmation() {
+    let (owner, member) = (Party::create(0), Party::create(1));
+    let (group, network) = (create_converted_group(owner.contact.id, member.contact.id), owner.client.identity.network);
+    let setting = decode(&encode(&(TimerSetting::default().create_successor(Some(10), 1000), [0_u8; 16]))).ok();
+    let reply = Notice::Reply {
+        id: group.id,
+        epoch: 1,
+        reply: Reply::Joined,
+        invitation_round: 0,
+        earlier_list: None,
+        setting,
+    };
+    let id = owner.update(|records| {
+        let id = records.insert_group(&group)?;
+        let contact = crate::groups::create_group_contact(id, &group, network);
+        records.queue_message(contact, "text".into(), &CompressedContent::from_text("text"))?;
+        records.record_notice(member.contact.id, &reply.clone().into_bytes(), 1).map(|()| id)
+    });
+    let results = [(); 2].map(|()| owner.update(|records| records.confirm_group_members(id)).is_ok());
+    let timer = run_call(owner.client.list_outbox())[0].timer;
+    assert_eq!((results, timer.and_then(|timer| timer.lifetime_seconds)), ([false, true], Some(10)), "S823");
 }

@@ -381,7 +381,7 @@ impl Client {
         let keys = group.epochs.values().filter_map(|known| known.epoch.key.as_ref());
         self.keys.extend(keys.map(|key| *key.expose_bytes()));
         // The scan of `qpost-client` gives this notice, which its reading model tests.
-        let mut has_expiry = false;
+        let mut has_loss = false;
         if let Some(own) = self.streams.get_mut(&self.id) {
             own.unread_lines.retain(|&line| group.is_searching_own_cells() && line >= network.get_first_line());
         }
@@ -390,7 +390,7 @@ impl Client {
             let cells = stream.unread_cells.extract_if(..network.get_first_row(), |_, _| true);
             let line_rows = lines.map(|line| network.commits[line as usize].rows.clone());
             for Range { start, end } in line_rows.chain(cells.map(|(row, _)| row..row + 1)) {
-                has_expiry = true;
+                has_loss = true;
                 for (_, cell) in network.rows[start as usize..end as usize].iter().filter(|(id, _)| id.client == writer)
                 {
                     if let Cell::Group { texts, .. } = cell {
@@ -416,7 +416,8 @@ impl Client {
                 let follows_own_removal = later_epochs
                     .find(|epoch| !epoch.writers.contains(&writer))
                     .is_some_and(|epoch| epoch.writers.is_empty());
-                if matches!(cell, Some(OpenedCell::Rejected))
+                has_loss |= matches!(cell, Some(OpenedCell::Rejected { is_lost: true }));
+                if matches!(cell, Some(OpenedCell::Rejected { .. }))
                     && (follows_own_removal || group.list_writers().contains(&writer))
                 {
                     self.excluded_indices.extend(texts);
@@ -461,7 +462,7 @@ impl Client {
             }
             stream.apply_actions(actions);
         }
-        self.loss_rounds.extend((group.poll_loss() || has_expiry).then_some(round));
+        self.loss_rounds.extend((group.poll_loss() || has_loss).then_some(round));
         rows
     }
 }

@@ -166,6 +166,8 @@ struct Model {
     confirmed_epochs: BTreeSet<u64>,
     /// Those whose missing replies the user has skipped.
     skipped_epochs: BTreeSet<u64>,
+    /// By each epoch that has only renewed the wait for the replies: the one that has started that wait.
+    first_wait_epochs: BTreeMap<u64, u64>,
     /// The round of each closing at which the owner had no other member, or had yet to read its original's snapshots.
     immediate_closing_rounds: Vec<Round>,
     /// The texts that an owner has held at its closing, because the replies to its confirmation have timed out.
@@ -219,6 +221,7 @@ impl Model {
             silent_ids: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
             skipped_epochs: BTreeSet::new(),
+            first_wait_epochs: BTreeMap::new(),
             immediate_closing_rounds: Vec::new(),
             unverified_texts: BTreeSet::new(),
             disrupted_ids: BTreeSet::new(),
@@ -517,11 +520,19 @@ impl Model {
             .filter(|group| group.is_owned() && group.is_collecting_lists())
             .map(|group| group.newest_epoch);
         client.read_mailbox(network, rng);
+        let first_wait_epoch =
+            collection_epoch.map_or(0, |number| self.first_wait_epochs.get(&number).copied().unwrap_or(number));
+        if let Some(group) =
+            client.group.as_ref().filter(|group| collection_epoch.is_some() && group.is_collecting_lists())
+        {
+            self.first_wait_epochs.insert(group.newest_epoch, first_wait_epoch);
+        }
         // The member to which the owner has just given a key, without its reply or the user's decision.
         let silent_id = collection_epoch.filter(|number| !self.skipped_epochs.contains(number)).and_then(|number| {
             let group =
                 client.group.as_ref().filter(|group| group.newest_epoch > number && group.confirmed_epoch == number)?;
-            let has_replied = |id| id == OWNER || client.replies.range((id, number)..=(id, u64::MAX)).next().is_some();
+            let has_replied =
+                |id| id == OWNER || client.replies.range((id, first_wait_epoch)..=(id, u64::MAX)).next().is_some();
             group
                 .members
                 .iter()
@@ -891,7 +902,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
         70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
         205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885, 331834, 332010, 336361,
-        342300, 343822, 349537, 350845, 351968, 355304,
+        342300, 343822, 349537, 350845, 351968, 355304, 356405,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);

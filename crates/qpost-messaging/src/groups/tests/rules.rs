@@ -1257,3 +1257,58 @@ fn removal_that_is_queued_behind_a_text_and_an_addition_is_in_the_next_epoch() {
     });
     assert_eq!(lists, [vec![0, 1, 3], vec![0, 1, 3, 4]]);
 }
+
+#[test]
+fn awaited_member_that_returns_after_the_expiry_of_the_confirmation_reports_its_removal() {
+    let (mut original, mut member) = create_lagging_member(&mut Rng::seed_from_u64(62));
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(OTHER), 3);
+    member.handle_snapshot(deliver_snapshots(&mut original).unwrap(), 0);
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 9);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 10);
+    restored.handle_reply(OTHER, (10, 0), Reply::Joined);
+    for count in 2..6 {
+        deliver_snapshots(&mut restored);
+        let size = DropboxSize { lineage: 0, row_count: 1000 * count, line_count: 1000 * count };
+        let reading = Reading { size, first_line: size.line_count - 100, ..create_reading(count << 20) };
+        restored.handle_reading(&reading, &mut Rng::seed_from_u64(count));
+        assert!(!can_send_text(&restored, count << 20));
+    }
+    deliver_reply(&mut member, &mut restored);
+    member.handle_snapshot(deliver_snapshots(&mut restored).expect("S820: the member gets no snapshot"), 0);
+    deliver_reply(&mut member, &mut restored);
+    apply_reading(&mut restored, (5 << 20) + 1);
+    assert_eq!((list_member_ids(&restored), restored.find_obstacle(&Default::default())), (vec![0, 1], None));
+}
+
+/// Release 0.4.0 has confirmed a list with client 2, whose removal the writer has read.
+#[test]
+fn upgraded_owner_asks_its_user_about_a_removal_that_release_0_4_0_has_undone() {
+    let (mut original, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(63));
+    let mut upgraded = original.clone();
+    apply_change(&mut original, Change::Remove(OTHER), 3);
+    writer.handle_snapshot(deliver_snapshots(&mut original).unwrap(), 0);
+    writer.member_lists[0].tag = [0; 16];
+    upgraded.ownership.as_mut().unwrap().first_tagged_epoch = u64::MAX;
+    upgraded.confirm_members().unwrap();
+    apply_reading(&mut upgraded, 9);
+    writer.handle_snapshot(deliver_snapshots(&mut upgraded).unwrap(), 0);
+    assert_eq!(writer.find_obstacle(&Default::default()), Some(Obstacle::UnverifiedMembers));
+    deliver_reply(&mut writer, &mut upgraded);
+    let cause = ConfirmationCause::ReportedRemoval { sender: MEMBER, id: OTHER };
+    assert_eq!(upgraded.list_confirmation_causes(), [cause], "H821");
+}
+
+/// Client 2 writes under its old key until it reads the confirmation. The restored owner lacks its change to read-only.
+#[test]
+fn member_is_told_of_a_text_that_it_rejects_for_an_exclusion_from_before_a_confirmation() {
+    let (_, [member, _]) = confirm_outdated_list(&[Change::Add { id: OTHER, is_writer: false }]);
+    let (rng, id, secret) =
+        (&mut Rng::seed_from_u64(64), SubmissionId { round: 11, client: OTHER }, get_link_secret(OTHER));
+    let body = seal_cell(&Secret::from_bytes(*get_key(&member, 2)), &secret, id, &create_full_content(rng), rng);
+    let cell = member.open_cell(id, &secret.get_public_key(), 110, &body);
+    assert!(matches!(cell, Some(OpenedCell::Rejected { is_lost: true })), "L824");
+}
