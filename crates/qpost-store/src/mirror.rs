@@ -75,13 +75,21 @@ pub fn attach_database_mirror(
         [Err(error), _] => return Err(StoreError::from_database(error)),
         // The mirror may be the only intact copy.
         [Ok(_), Ok(_)] if file.verify_primary_database(environment).is_err() => {
-            return Ok(Arc::new(DamagedFile(file.primary)));
+            let message = format!(
+                "the file is damaged, and is only read until you stop the client and copy {DATABASE_MIRROR_FILE} over it"
+            );
+            return Ok(Arc::new(ReadOnlyFile(file.primary, io::Error::other(message))));
         }
         [Ok(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
+                // A user could copy an empty or outdated mirror over the store.
+                if disk.remove_file(DATABASE_MIRROR_FILE).is_err() && file.read_authentic_page(&*file.mirror, 0).is_ok()
+                {
+                    let message =
+                        format!("the file is only read until you remove the outdated {DATABASE_MIRROR_FILE} ({error})");
+                    return Ok(Arc::new(ReadOnlyFile(file.primary, io::Error::new(error.kind(), message))));
+                }
                 tracing::warn!("the store has no mirror until the next start: {error}");
-                // A user could copy an empty mirror over the store.
-                let _ = disk.remove_file(DATABASE_MIRROR_FILE);
                 return Ok(file.primary);
             }
         }
@@ -275,23 +283,23 @@ impl File for MirroredFile {
     }
 }
 
-/// A damaged database that its mirror does not match. It refuses writes, which the mirror would lack when the user copies
+/// A database that its mirror does not match. It refuses writes with this error, because the mirror would lack them when the user copies
 /// that over it.
-struct DamagedFile(Arc<dyn File>);
+pub(crate) struct ReadOnlyFile(pub Arc<dyn File>, pub io::Error);
 
-fn refuse_write() -> io::Result<()> {
-    Err(io::Error::other(format!(
-        "the file is damaged, and is only read until you stop the client and copy {DATABASE_MIRROR_FILE} over it"
-    )))
+impl ReadOnlyFile {
+    fn refuse_write(&self) -> io::Result<()> {
+        Err(io::Error::new(self.1.kind(), self.1.to_string()))
+    }
 }
 
-impl File for DamagedFile {
+impl File for ReadOnlyFile {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         self.0.read_at(offset, output)
     }
 
     fn write_at(&self, _offset: u64, _data: &[u8]) -> io::Result<()> {
-        refuse_write()
+        self.refuse_write()
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -299,11 +307,11 @@ impl File for DamagedFile {
     }
 
     fn set_length(&self, _length: u64) -> io::Result<()> {
-        refuse_write()
+        self.refuse_write()
     }
 
     fn sync(&self) -> io::Result<()> {
-        refuse_write()
+        self.refuse_write()
     }
 
     fn try_lock(&self) -> io::Result<()> {

@@ -180,3 +180,46 @@ fn power_loss_that_garbles_every_unsynced_disk_page_loses_no_record() {
         assert_eq!(result.map_err(|error| error.to_string()), Ok(PEER_COUNT), "before sync {index}");
     }
 }
+
+/// A disk whose files can be neither written nor removed.
+struct ReadOnlyDisk(MemoryDisk);
+
+impl Disk for ReadOnlyDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(mirror::ReadOnlyFile(self.0.open_file(name)?, io::ErrorKind::PermissionDenied.into())))
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        self.0.read_file(name)
+    }
+
+    fn replace_file(&self, name: &str, _content: &[u8]) -> io::Result<()> {
+        self.remove_file(name)
+    }
+
+    fn remove_file(&self, _name: &str) -> io::Result<()> {
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+
+    fn erase_file(&self, name: &str) -> io::Result<()> {
+        self.remove_file(name)
+    }
+
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.0.list_files(prefix)
+    }
+}
+
+#[test]
+fn database_accepts_no_write_while_its_outdated_mirror_is_immutable() {
+    let (disk, mirror_name) = (create_mirrored_disk(), format!("{DATABASE_FILE}.mirror"));
+    let old_mirror = disk.read_file(&mirror_name).unwrap().unwrap();
+    replace_text(&open_store(disk.clone(), 1), 0).unwrap();
+    disk.replace_file(&mirror_name, &old_mirror).unwrap();
+    let environment = Environment::from_disk(Arc::new(ReadOnlyDisk(disk.clone())));
+    let (primary, key) = (disk.open_file(DATABASE_FILE).unwrap(), create_key_ring(1).derive_keys("pages"));
+    let file = mirror::attach_database_mirror(&environment, primary, key).unwrap();
+    assert!(file.read_at(0, &mut [0; 9]).is_ok());
+    let error = file.write_at(4096, b"write").expect_err("L735: copying the mirror would undo this write");
+    assert!(error.to_string().contains("outdated"), "{error}");
+}
