@@ -37,5 +37,6 @@ test("the current backup recovers the mail that a superseded one cannot read, an
   await page.locator("#undecryptable").waitFor({ state: "hidden" });
   await page.getByRole("button", { name: "Forget all backups" }).click();
   await page.getByText("No backup reads new mail.").waitFor();
+  await page.getByText("qpost client backup --dir DIRECTORY FILE").waitFor();
   checkErrorsAndRequests();
 });

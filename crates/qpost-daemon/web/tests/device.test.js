@@ -162,6 +162,7 @@ test("a stopping client is not shown as one that still sends", async () => {
   await exit;
   await page.getByText("this page reconnects").waitFor();
   assert.equal(hasShownLockScreen, false);
+  assert.match(await page.locator("#run-help").innerText(), /qpost open.*qpost client run --dir/s);
   await page.context().unrouteAll({ behavior: "wait" });
   daemon = network.startProcess("client run --dir ana");
   await page.getByRole("button", { name: /^client0/ }).waitFor();

@@ -134,6 +134,14 @@ test("a search result shows the name of a file without a caption", async () => {
   await recipient.locator(".result", { hasText: "absent_.png" }).click();
 });
 
+test("a file without a caption offers no forward, which would send only a note", async () => {
+  const getForwardButton = (/** @type {string} */ text) =>
+    recipient.locator(".message", { hasText: text }).getByRole("button", { name: "Forward" });
+  await recipient.locator(".message", { hasText: "absent_.png" }).waitFor();
+  await getForwardButton("The bridge").waitFor();
+  assert.equal(await getForwardButton("absent_.png").count(), 0);
+});
+
 test("several dropped files are refused, also on the search field, and so is a large one without its upload", async () => {
   const wasPrevented = await sender.locator("#search").evaluate((search) => {
     const dataTransfer = new DataTransfer();

@@ -247,6 +247,20 @@ fn saved_announcement_keeps_its_state_without_a_fault() {
     }
 }
 
+/// The notice of the lifetime waits for the announcement, so the writer does not know it.
+#[test]
+fn text_that_an_announcer_reads_during_its_announcement_gets_its_new_lifetime() {
+    let mut cluster = start_cluster(4, 2, Default::default());
+    cluster.set_announcers(0..1);
+    cluster.announce_text(0, &qpost_fixtures::create_random_text(0, 60_000));
+    cluster.call_client(0, |client| async move { client.set_lifetime_seconds(ClientId(1), Some(3600)).await }).unwrap();
+    cluster.run_rounds(3);
+    cluster.send_text(1, 0);
+    cluster.wait_until(8, "the text", |cluster| !cluster.clients[0].1.lock().read_texts.is_empty());
+    let messages = cluster.call_client(0, |client| async move { client.list_messages(ClientId(1), u64::MAX, 1).await });
+    assert_eq!(messages.unwrap()[0].timer.and_then(|timer| timer.lifetime_seconds), Some(3600), "S733");
+}
+
 #[test]
 fn revocation_removes_a_member_and_holds_texts_until_the_owner_has_changed_the_key() {
     let mut cluster = start_group(5, 4, 4, Default::default());

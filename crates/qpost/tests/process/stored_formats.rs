@@ -2,7 +2,10 @@
 
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
+use qpost_client::{Client, InboxFilter};
+use qpost_protocol::ClientId;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -47,6 +50,36 @@ fn client_of_0_4_0_has_its_group_file_and_lifetime() {
     assert_eq!(std::fs::read_to_string(directory.path().join("saved.txt")).expect("the saved file"), "file content");
     assert!(run_client("group show desk").contains("client0"));
     assert!(run_client("disappear client0").contains("4 weeks"));
+}
+
+/// No earlier release had files or timers.
+#[test]
+fn store_and_backup_of_0_4_0_have_their_timers_file_and_draft() {
+    let directory = copy_stored_directories("0.4.0");
+    let root = directory.path();
+    run_qpost(root, "client restore --dir restored timers.backup");
+    let is_due = qpost_runtime::Clock::from_system().get_unix_millis() > 1_799_586_967_660;
+    for name in ["timers", "restored"] {
+        assert!(run_qpost(root, &format!("disappear client1 --dir {name}")).contains("40 seconds"));
+        let client = qpost_daemon::LocalClient::new(&root.join(name));
+        let inbox = client.filter_inbox(InboxFilter { is_peek: true, ..InboxFilter::default() }).unwrap();
+        let timers = inbox.iter().map(|message| (&*message.text, message.timer.unwrap().expiry_unix_millis));
+        let mut expected = vec![
+            ("running at its recipient", Some(4_944_546_909_660)),
+            ("due", Some(1_799_586_967_660)),
+            ("unseen", None),
+        ];
+        expected.retain(|&(text, _)| text != "due" || !is_due);
+        assert_eq!(Vec::from_iter(timers), expected, "{name}");
+        assert_eq!(client.list_outbox().unwrap()[1].timer.unwrap().expiry_unix_millis, Some(4_944_546_895_451));
+        assert!(run_qpost(root, &format!("search sender --dir {name}")).contains("running at its sender"));
+        let file_id = inbox[0].file.as_ref().unwrap().id;
+        assert_eq!(run_qpost(root, &format!("file save {file_id} - --dir {name}")), "file content");
+        let environment = qpost_daemon::open_environment(&root.join(name)).unwrap();
+        let client = Client::open(environment, Arc::new(())).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        assert_eq!(runtime.block_on(client.get_draft(ClientId(1))).unwrap(), "draft");
+    }
 }
 
 #[test]
