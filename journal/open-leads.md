@@ -12,9 +12,7 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
   14 servers that grow to 16), or 1,408 MiB (8 that grow to 11). Refusing the join would end growth for good, since the capacity cannot fall.
 - A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
-- If an outdated mirror can be neither truncated nor removed, its database stays writable without it.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
-- After both ends were restored from backups of a release, the recipient counted one undecryptable cell although it had read all mail (may be L43).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
@@ -47,9 +45,12 @@ A model settled these.
 | A daemon reports a complete wipe as failed. | Real, and it could wipe another client: [L727](bugs/L727-wipe-of-a-renamed-client.md). |
 | A kill during `confirm_backup` leaves a copy. | Real: [S729](bugs/S729-copy-of-a-backup.md). |
 | A block leaves `undelivered_message_count` stuck behind a held predecessor. | Not reproduced (`block_leaves_no_undelivered_message_behind_a_held_predecessor`). |
+| An outdated mirror that cannot be removed stays beside a writable store. | Real: [L735](bugs/L735-immutable-outdated-mirror.md). |
+| A deletion reports `sent` for a saved file with an unsaved caption. | Real: [W734](bugs/W734-file-without-its-caption.md). |
+| After an upgrade from 0.3.0, 630 cells of a blocked flooder delayed other mail by 100 rounds. | By the code, without a test: cells of that release name no sender, so the client must fetch each to learn whose it is. That is within the deadline for such a backlog. |
+| After two restores, an undecryptable cell was counted although all mail was read. | By the code, without a test: the count is of cells, and includes receipts and the first copies of resent messages. |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
 - **Found by the tests of the later fixes**
-  - After an upgrade from 0.3.0, about 630 waiting cells of a blocked flooder delayed other mail by about 100 rounds (one run).
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
 
 ## Settled leads on groups

@@ -18,13 +18,26 @@ restored has no such record, and keeps the old rule. `delete --backup-key` now a
 
 **Cost.** The secret stays more often until its timeout. It decrypts cells that the client has never fetched, as the ratchets do.
 
-**Open.** If the secret has decrypted the deleted message, its cell and the absent contact's next one are encrypted to the same X25519 key.
-A device either has that private key or lacks it, so it decrypts both or neither. The client erases it, and keeps the later cell for
-`client recover`. Its sender resends it on its return. The same follows the secret's timeout.
-`text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key` is expected to fail.
+## One key per contact
+
+If the secret had decrypted the deleted message, every absent contact lost its next text, because all shared one key. This file had argued that a device
+without the secret cannot give each contact its own. That was wrong: it can store public keys in advance.
+
+**Fix.** A backup stores the public keys of 128 further generations, and a contact gets the one of its identifier. A deletion removes that leaf and all shared
+generations from the secret's tree, and keeps the others. No cell or backup changes its format, and senders need no change.
+
+**Tests.** `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_of_another`, which was expected to fail under another name,
+`each_deletion_erases_the_key_of_its_contact_also_for_later_backups`, `remaining_secret_has_exactly_the_other_contact_generations`.
+
+**Cost.** 128 key derivations and 5 KB per backup. The remaining keys stay until the secret's timeout.
+
+**Open.** The writer of the deleted text still loses its next one, if that leaves before it has read the session request. A device either has that private key
+or lacks it, so it decrypts both cells or neither. Another model checked that argument. The same holds for one other contact in 128, and for all contacts that
+know only a shared key: that of a backup of 0.4.0, of one on a full disk, or of an earlier restore of the same file. The client keeps the cell for
+`client recover`, and its sender resends it on its return. `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key` is expected to fail.
 
 | considered, not built | why not |
 |---|---|
-| Keep the secret until each contact has answered | A deleted or disappeared text stays decryptable for up to 30 days. The client does not know the contacts from after its backup. |
-| One key per contact | The device lacks the secret, so it cannot derive one for a contact from after the backup. It also fails if the absent contact wrote the deleted text. |
-| A key that can be punctured at each cell | It needs identity-based encryption. A cell has 1 spare byte. |
+| Keep the key until that contact has answered | A deleted or disappeared text stays decryptable for up to 30 days. |
+| A hash chain at the sender, from one encapsulation | If it outlasts an exchange, a copy of the sender reads all later cells. If not, the next cell can start a chain that the restored client has not seen. |
+| A key that can be punctured at each cell | It would fix this and L546. It needs a pairing-based scheme with longer keys and ciphertexts, so shorter chunks, and a conversion of all stored ones. |

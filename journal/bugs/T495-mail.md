@@ -27,6 +27,8 @@ Another model reviewed each correction.
 | 211597 | A probe's backup inherited a restored secret, which is no planted key. |
 | 340697 | After a deletion, a successor waits with its old header until the new one arrives. |
 | 340729 | A move causes a resend. |
+| 800371 | A deletion gives an unsaved successor a new header, and its two resends count from that. |
+| 800394 | The last probes wait for the 16 rounds between two session requests, if the check before them has caused one. |
 | 231014, 331417 | A moved client's cell from before a hold or a release can arrive out of order, without a gap. That was a bug, [W720](W720-release-before-an-overtaking-text.md), and is no longer accepted. |
 
 ## Limits that were written after 0.4.0

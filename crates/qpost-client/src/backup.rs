@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use qpost_keystore::{IDENTITY_FILE, Identity, KeyRing, KeystoreError, Passphrase, Protected, read_protected_identity};
-use qpost_messaging::conversation::{BackupKey, BackupSecret};
+use qpost_messaging::conversation::{BackupKey, BackupSecret, CONTACT_GENERATIONS};
 use qpost_messaging::create_dummy_body;
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::{CHECKSUM_BYTES, DecodeError, decode, decode_record, encode, encode_record};
@@ -63,7 +63,7 @@ pub struct BackupStatus {
     pub keys: Vec<BackupKeyStatus>,
     /// The contacts to which the cell of [`Client::forget_backups`] is not delivered yet, without blocked and revoked ones.
     pub pending_withdrawal_count: usize,
-    /// Whether the client still has the secret of the backup from which it was restored.
+    /// Whether the client still has the secret of the backup from which it was restored, for all contacts.
     pub has_restored_secret: bool,
     /// Whether that secret may decrypt an erased message. It is then erased once no cell is unread.
     pub is_secret_erasure_due: bool,
@@ -187,6 +187,8 @@ fn create_key_pair(client: &Client, restored_secret: Option<BackupSecret>) -> Op
         (BackupSecret::generate(&mut rng), client.rounds.clock.get_corrected_clock().get_unix_millis());
     restored_secret.into_iter().for_each(|earlier| secret.inherit_secret(earlier));
     let key = BackupKey { id: rng.random(), public_key, created_unix_millis, is_confirmed: false };
+    // Without them, all contacts get `public_key`.
+    let _ = client.store.store_contact_keys(key.id, &secret.derive_contact_keys()?);
     let result = client.store.update_backup_keys(|keys| keys.add_key(key));
     result.inspect_err(|error| tracing::warn!("the backup has no key for later mail: {error}")).ok()?;
     Some((key, secret))
@@ -226,7 +228,8 @@ pub fn restore_backup(
     let (mut identity, Content { public_files, records }, key_pair) =
         Backup::from_bytes(bytes)?.decrypt_content(|| Ok(passphrase.insert(get_passphrase()?).clone()))?;
     let key_pair = key_pair.and_then(|(key, secret)| {
-        let (secret, public_key) = secret.derive_restored_keys(environment.clock.get_unix_millis())?;
+        let unix_millis = environment.clock.get_unix_millis().max(1000 * u64::from(CONTACT_GENERATIONS.end));
+        let (secret, public_key) = secret.derive_restored_keys(unix_millis)?;
         Some((BackupKey { public_key, is_confirmed: true, ..key }, secret))
     });
 

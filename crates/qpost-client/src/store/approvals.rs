@@ -70,7 +70,7 @@ impl<Raw: Readable> Records<Raw> {
         };
         let (is_accepted, is_blocked) = (peer.is_accepted(), peer.state.is_blocked);
         let undecryptable_mail = self.find_undecryptable_mail(id)?.filter(|_| !is_blocked);
-        let is_read_through_backup = undecryptable_mail.is_none() && self.has_backup_secret()?;
+        let is_read_through_backup = undecryptable_mail.is_none() && self.has_any_backup_secret()?;
         let has_unreadable_mail =
             !is_accepted && !is_blocked && !is_read_through_backup && self.load_ratchet(id)?.has_request();
         let withheld_message_count = if is_blocked { 0 } else { peer.conversation.incoming.count_withheld_messages() };

@@ -7,7 +7,9 @@ use std::io;
 
 use qpost_keystore::KeyRing;
 use qpost_keystore::cipher::OVERHEAD_BYTES;
-use qpost_messaging::conversation::OwnBackupKeys;
+use qpost_messaging::conversation::{
+    BackupKeyList, BackupPublicKey, CONTACT_GENERATIONS, OwnBackupKeys, get_contact_generation,
+};
 use qpost_messaging::messages::Transmission;
 use qpost_messaging::{CellOutcome, is_rule_enabled};
 use qpost_protocol::codec::encode;
@@ -24,6 +26,8 @@ const FILE_VERSION: u8 = 1;
 const PAGE_OFFSETS: [u64; 2] = [0, DISK_PAGE_BYTES as u64];
 /// By peer: the first cell to it after the latest [`Store::forget_backup_keys`].
 const WITHDRAWALS: Table<(ClientId, Transmission)> = Table::with_version(171, 1);
+/// By the identifier of a backup's key: those of its [`CONTACT_GENERATIONS`]. A full disk or a restore leaves a key without them.
+pub(super) const CONTACT_KEYS: Table<Vec<BackupPublicKey>> = Table::with_version(243, 1);
 
 /// The encrypted file of the [`OwnBackupKeys`].
 pub(super) struct BackupKeyFile {
@@ -83,6 +87,19 @@ impl Store {
         file.write_keys(keys).map(|()| output)
     }
 
+    /// Stores the `keys` for the contacts of the new backup `id`, and removes those of backups that are no longer announced.
+    pub fn store_contact_keys(&self, id: u32, keys: &Vec<BackupPublicKey>) -> Result<()> {
+        let own_keys = self.get_backup_keys();
+        self.update(|records| {
+            for key in records.tables.list_keys(CONTACT_KEYS)? {
+                if !own_keys.contains_key(key.0 as u32) {
+                    records.remove(CONTACT_KEYS, key)?;
+                }
+            }
+            records.insert(CONTACT_KEYS, (id.into(), 0, 0), keys)
+        })
+    }
+
     /// Removes all keys, and queues a cell to each contact that can have learned one.
     pub fn forget_backup_keys(&self) -> Result<()> {
         let queue_withdrawals = |records: &mut Transaction| {
@@ -115,6 +132,16 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
+    /// Returns the keys to announce to `peer`.
+    pub(super) fn list_backup_keys(&self, peer: ClientId) -> Result<BackupKeyList> {
+        let (mut list, index) = (BackupKeyList::default(), get_contact_generation(peer) - CONTACT_GENERATIONS.start);
+        for (entry, key) in list.iter_mut().zip(self.backup_keys.iter().flatten()) {
+            let contact_keys = self.get(CONTACT_KEYS, (key.id.into(), 0, 0))?.unwrap_or_default();
+            *entry = Some(contact_keys.get(index as usize).copied().unwrap_or(key.public_key));
+        }
+        Ok(list)
+    }
+
     /// Records that `submission` carries a ratchet message to `peer`, and thus the current keys.
     pub(super) fn record_withdrawal_submission(&mut self, peer: ClientId, submission: SubmissionId) -> Result<()> {
         self.update_withdrawal(peer, |state| match state {

@@ -30,7 +30,7 @@ impl Transaction<'_> {
         }
         self.delete_entries(peer, &entries, true)?;
         if self.has_exposed_entry(peer, &entries)?.unwrap_or(true) && is_rule_enabled!(EraseSecretAtDeletion) {
-            self.schedule_secret_erasure()?;
+            self.schedule_secret_erasure(peer)?;
         }
         Ok(entries.len() as u64)
     }
@@ -53,7 +53,7 @@ impl Transaction<'_> {
             let mut entries = self.list_last_entries(peer, 0..u64::MAX, usize::MAX)?;
             entries.retain(|entry| entry.reference == reference);
             if self.has_exposed_entry(peer, &entries)?.unwrap_or(matches!(reference, MessageReference::Inbox(_))) {
-                self.schedule_secret_erasure()?;
+                self.schedule_secret_erasure(peer)?;
             }
             self.delete_selected_entries(peer, &entries)
         })
@@ -116,9 +116,15 @@ impl Transaction<'_> {
         let messages = peer.conversation.outgoing.list_progress();
         peer.conversation.outgoing.handle_deletion(&is_deleted);
         if self.keeps_deleted_messages(peer) {
-            for message in messages.iter().filter(|message| peer.conversation.outgoing.contains_message(message.id)) {
-                let outbox_id = message.outbox_id.filter(|&id| is_deleted(id));
-                outbox_id.map_or(Ok(()), |id| self.ensure_sealed_message(&peer.contact, message.id, id))?;
+            for message in messages {
+                match message.outbox_id.filter(|&id| is_deleted(id)) {
+                    Some(id) if peer.conversation.outgoing.contains_message(message.id) => {
+                        self.ensure_sealed_message(&peer.contact, message.id, id)?
+                    }
+                    // Only the caption has the key of a file.
+                    Some(id) if !message.was_saved => self.cancel_file(peer, id)?,
+                    _ => {}
+                }
             }
         } else if !crate::is_group_id(peer.contact.id) {
             peer.conversation.outgoing.abandon_deleted_messages();

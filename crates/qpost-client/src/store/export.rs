@@ -9,12 +9,13 @@ use qpost_rounds::RequestFile;
 use qpost_store::{Erasable, KeyKind, LOCAL_TABLES, RawKey, StoreError, decode_value, encode_value};
 use serde::{Deserialize, Serialize};
 
+use super::backup_keys::CONTACT_KEYS;
 use super::backup_ratchets::BACKUP_RATCHETS;
 use super::page_sessions::PAGE_SESSIONS;
 use super::ratchets::{
     ANNOUNCEMENTS, FAILED_SESSIONS, MAX_RATCHET_SNAPSHOTS, RATCHET_SNAPSHOTS, RESTORED_RATCHETS, SENT_FRAMES,
 };
-use super::restores::{BACKUP_SECRET, FILE_IDENTITY, Restore};
+use super::restores::{BACKUP_SECRET, FILE_IDENTITY, PARTIAL_SECRET, Restore};
 use super::sealed_messages::{CIPHERTEXT_VERSION, CIPHERTEXTS, ENCAPSULATED_KEYS};
 use super::texts::TEXT_TABLES;
 use super::timeline::MessageReference;
@@ -39,6 +40,8 @@ const OMITTED_TABLES: &[u8] = &[
     PAGE_SESSIONS.0,
     ANNOUNCEMENTS.0,
     BACKUP_SECRET.0,
+    PARTIAL_SECRET.0,
+    CONTACT_KEYS.0,
     FILE_IDENTITY.0,
 ];
 

@@ -29,10 +29,14 @@ struct Exposure {
 }
 
 impl<Raw: Readable> Records<Raw> {
+    pub(super) fn has_complete_exposures(&self) -> Result<bool> {
+        Ok(self.get(COMPLETE_EXPOSURES, SINGLE_KEY)?.is_some())
+    }
+
     /// Returns `None` if the exposures are incomplete.
     fn find_exposure(&self, peer: ClientId) -> Result<Option<Exposure>> {
         let exposure = self.get(EXPOSURES, (peer.0.into(), 0, 0))?.unwrap_or_default();
-        Ok(self.get(COMPLETE_EXPOSURES, SINGLE_KEY)?.map(|()| exposure))
+        Ok(self.has_complete_exposures()?.then_some(exposure))
     }
 
     /// Returns whether the secret may decrypt one of the `entries` of `peer`, or `None` if that is not recorded.
@@ -56,6 +60,12 @@ impl Transaction<'_> {
         } else {
             self.remove(COMPLETE_EXPOSURES, SINGLE_KEY)
         }
+    }
+
+    /// Removes the exposures of the peers whose keys the secret no longer has.
+    pub(super) fn remove_exposures(&mut self, is_erased: impl Fn(ClientId) -> bool) -> Result<()> {
+        let mut keys = self.tables.list_keys(EXPOSURES)?.into_iter().filter(|key| is_erased(ClientId(key.0 as u32)));
+        keys.try_for_each(|key| self.remove(EXPOSURES, key))
     }
 
     fn update_exposure(&mut self, peer: ClientId, function: impl FnOnce(&mut Exposure)) -> Result<()> {
@@ -99,7 +109,7 @@ impl Transaction<'_> {
         for (id, group) in self.list_groups()?.into_iter().filter(|_| is_exposed) {
             // A withdrawn invitation has no conversation.
             if (group.owner, group.membership) == (Some(owner), Membership::Left) && self.find_contact(id)?.is_some() {
-                self.schedule_secret_erasure()?;
+                self.schedule_secret_erasure(owner)?;
             }
         }
         Ok(())

@@ -159,7 +159,8 @@ impl Transaction<'_> {
         let mut ratchet = self.load_online_ratchet(recipient.id, payload.round)?;
         let (key, round) = (get_sent_frame_key(recipient.id, &payload.list_part_keys()), payload.round);
         let announcements = self.load_announcements(recipient.id)?;
-        let key_lists = is_rule_enabled!(RetryWithCurrentLists).then_some((self.backup_keys, &announcements));
+        let backup_keys = self.list_backup_keys(recipient.id)?;
+        let key_lists = is_rule_enabled!(RetryWithCurrentLists).then_some((backup_keys, &announcements));
         let digest = hash_value("sent frame", &(ratchet.get_sending_context(), key_lists, payload.get_content()));
         let is_retry = |frame: &SentFrame| {
             frame.digest == digest && round.checked_sub(frame.round).is_some_and(|age| age <= MAX_RETRY_INTERVAL_ROUNDS)
@@ -174,7 +175,7 @@ impl Transaction<'_> {
                     &payload.to_bytes(),
                     round,
                     &secret.derive_outgoing_key(recipient),
-                    self.backup_keys,
+                    backup_keys,
                     &announcements,
                     &mut self.tables.rng,
                 );
@@ -272,7 +273,7 @@ impl Transaction<'_> {
             .into_iter()
             .try_for_each(|(due_round, _)| self.remove(DUE_REQUESTS, (due_round, peer.0.into(), 0)))?;
         let mut ratchet = self.load_online_ratchet(peer, round)?;
-        let Some(mut request) = ratchet.take_request(round, self.backup_keys, &mut self.tables.rng) else {
+        let Some(mut request) = ratchet.take_request(round, self.list_backup_keys(peer)?, &mut self.tables.rng) else {
             return Ok(None);
         };
         self.store_ratchet(peer, &ratchet)?;
@@ -416,7 +417,7 @@ impl Transaction<'_> {
             && self.repeats_deleted_text(cell.sender, payload)?
         {
             if is_wrapped_for_secret && is_rule_enabled!(EraseSecretAtResend) {
-                self.schedule_secret_erasure()?;
+                self.schedule_secret_erasure(cell.sender)?;
             }
             // A decryption erases the key of this cell, and keeps those of the other cells of its chain.
             for snapshot in &mut snapshots {

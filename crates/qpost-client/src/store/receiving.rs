@@ -251,7 +251,7 @@ impl Transaction<'_> {
     fn record_repetition(&mut self, sender: ClientId, is_exposed: bool) -> Result<()> {
         let has_deletion = self.get_peer_state(sender)?.deleted_count > 0;
         match (is_exposed, has_deletion) {
-            (true, true) => self.schedule_secret_erasure()?,
+            (true, true) => self.schedule_secret_erasure(sender)?,
             (true, false) => self.record_exposed_repetition(sender)?,
             (false, _) => {}
         }

@@ -1,6 +1,6 @@
 //! What distinguishes a restored store from its original: the backup's secret, and the keys that it must not answer.
 
-use qpost_messaging::conversation::{BackupSecret, Ratchet};
+use qpost_messaging::conversation::{BackupSecret, Ratchet, get_contact_generation};
 use qpost_messaging::{Watermark, is_rule_enabled};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::FileIdentity;
@@ -8,12 +8,14 @@ use qpost_store::{Erasable, KeyKind};
 use serde::{Deserialize, Serialize};
 
 use super::receiving::PENDING_INDEX_RAISE;
-use super::{PROXY_ADDRESS, Readable, Records, SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY};
+use super::{ALL_KEYS, PROXY_ADDRESS, Readable, Records, SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY};
 use crate::error::Result;
 
 /// The backup's secret for the time before the restore. It decrypts recorded cells, so it must not outlive any of their texts.
 pub(super) const BACKUP_SECRET: Table<Erasable<BackupSecret>> = Table::new(172);
-/// Present while that secret may decrypt the cells of a message that is deleted or has disappeared.
+/// Replaces it after a deletion. It has only the keys of the other contacts.
+pub(super) const PARTIAL_SECRET: Table<Erasable<BackupSecret>> = Table::new(244);
+/// By generation, while its key may decrypt the cells of a message that is deleted or has disappeared. [`SINGLE_KEY`] stands for all.
 const DUE_SECRET_ERASURE: Table<()> = Table::with_version(220, 1);
 /// Present unless this is the only store that the client has ever had.
 pub(super) const RESTORE: Table<Restore> = Table::new(173);
@@ -40,14 +42,20 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub fn load_backup_secret(&self) -> Result<Option<BackupSecret>> {
-        self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)
+        let secret = self.get_unless_damaged(BACKUP_SECRET, SINGLE_KEY)?;
+        Ok(secret.or(self.get_unless_damaged(PARTIAL_SECRET, SINGLE_KEY)?))
     }
 
     /// Returns whether the backup secret may decrypt an erased message, and is kept only until no cell is unread.
     pub fn is_secret_erasure_due(&self) -> Result<bool> {
-        Ok(self.get(DUE_SECRET_ERASURE, SINGLE_KEY)?.is_some() && self.has_backup_secret()?)
+        Ok(!self.tables.list_keys(DUE_SECRET_ERASURE)?.is_empty() && self.has_any_backup_secret()?)
     }
 
+    pub fn has_any_backup_secret(&self) -> Result<bool> {
+        Ok(self.has_backup_secret()? || self.get(PARTIAL_SECRET, SINGLE_KEY)?.is_some())
+    }
+
+    /// Returns whether the client has the secret for all contacts.
     pub fn has_backup_secret(&self) -> Result<bool> {
         Ok(self.get(BACKUP_SECRET, SINGLE_KEY)?.is_some())
     }
@@ -78,34 +86,52 @@ impl Transaction<'_> {
     /// Stores the `secret` of an imported backup. The backup's exposures and due erasure are those of an inherited secret.
     pub fn import_backup_secret(&mut self, secret: Option<&BackupSecret>) -> Result<()> {
         if !secret.is_some_and(BackupSecret::has_inherited_nodes) {
-            self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
+            self.remove_values(DUE_SECRET_ERASURE, ALL_KEYS)?;
             self.reset_exposures(secret.is_some())?;
         }
         secret.map_or(Ok(()), |secret| self.store_backup_secret(secret))
     }
 
-    /// Records that the backup secret may decrypt an erased message. The next reading of the mailbox that leaves no cell unread
-    /// erases it.
-    pub(super) fn schedule_secret_erasure(&mut self) -> Result<()> {
+    /// Records that the backup secret may decrypt an erased message of `peer`. The next reading of the mailbox that leaves no cell
+    /// unread erases the keys that can.
+    pub(super) fn schedule_secret_erasure(&mut self, peer: ClientId) -> Result<()> {
         if !is_rule_enabled!(KeepSecretForWaitingMail) {
             return self.erase_backup_secret();
         }
-        if self.has_backup_secret()? { self.insert(DUE_SECRET_ERASURE, SINGLE_KEY, &()) } else { Ok(()) }
+        let key = if self.has_complete_exposures()? { (get_contact_generation(peer).into(), 0, 0) } else { SINGLE_KEY };
+        if self.has_any_backup_secret()? { self.insert(DUE_SECRET_ERASURE, key, &()) } else { Ok(()) }
     }
 
-    /// Erases the backup secret if [`Self::is_secret_erasure_due`]. The unread cells that need it become undecryptable.
+    /// Erases the keys for which [`Self::is_secret_erasure_due`], and those that contacts share. The unread cells that need them become
+    /// undecryptable.
     pub fn erase_exposing_secret(&mut self) -> Result<()> {
-        if self.is_secret_erasure_due()? { self.erase_backup_secret() } else { Ok(()) }
+        if !self.is_secret_erasure_due()? {
+            return Ok(());
+        }
+        let keys = self.tables.list_keys(DUE_SECRET_ERASURE)?;
+        let generations = Vec::from_iter(keys.iter().map(|key| key.0 as u32));
+        let secret = self.load_backup_secret()?.filter(|_| !keys.contains(&SINGLE_KEY));
+        let Some(secret) = secret.and_then(|secret| secret.remove_generations(&generations)) else {
+            return self.erase_backup_secret();
+        };
+        self.remove_exposures(|peer| generations.contains(&get_contact_generation(peer)))?;
+        self.erase_secret_records()?;
+        self.insert_text(PARTIAL_SECRET, SINGLE_KEY, SECRET_OWNER, &secret)
     }
 
     /// Erases the backup secret, although a later cell can need it.
     pub fn erase_backup_secret(&mut self) -> Result<()> {
-        if !self.has_backup_secret()? {
+        if !self.has_any_backup_secret()? {
             return Ok(());
         }
-        self.remove(DUE_SECRET_ERASURE, SINGLE_KEY)?;
-        self.remove(BACKUP_SECRET, SINGLE_KEY)?;
         self.reset_exposures(false)?;
+        self.erase_secret_records()
+    }
+
+    fn erase_secret_records(&mut self) -> Result<()> {
+        self.remove_values(DUE_SECRET_ERASURE, ALL_KEYS)?;
+        self.remove(BACKUP_SECRET, SINGLE_KEY)?;
+        self.remove(PARTIAL_SECRET, SINGLE_KEY)?;
         self.rotate_key(SECRET_OWNER, KeyKind::Text)
     }
 

@@ -95,6 +95,7 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self
             .get(TIMER_CLOCK, SINGLE_KEY)?
             .unwrap_or(initial_clock)
+            .count_new_boot(self.local_unix_millis, self.boot_time, self.machine_id)
             .advance_to(self.local_unix_millis, self.boot_time))
     }
 
@@ -273,7 +274,7 @@ impl Transaction<'_> {
         setting: TimerSetting,
     ) -> Result<()> {
         let was_running = self.take_timer(reference)?.is_some_and(|timer| timer.expiry_unix_millis.is_some());
-        let is_exposed_to_backup = self.has_backup_secret()?;
+        let is_exposed_to_backup = self.has_any_backup_secret()?;
         let timer =
             StoredTimer { peer, position, setting, is_change: false, expiry_unix_millis: None, is_exposed_to_backup };
         self.store_timer(reference, &timer)?;
@@ -316,7 +317,7 @@ impl Transaction<'_> {
             setting: carried_setting,
             is_change: is_recovered || new_setting.lifetime_seconds != old_setting.lifetime_seconds,
             expiry_unix_millis: None,
-            is_exposed_to_backup: self.has_backup_secret()?,
+            is_exposed_to_backup: self.has_any_backup_secret()?,
         };
         self.insert(TIMERS, reference.get_key(), &timer)
     }
@@ -429,7 +430,7 @@ impl Transaction<'_> {
         if !self.has_running_timer()? {
             return Ok(());
         }
-        let (mut entries_by_peer, mut is_exposed_to_backup) = (BTreeMap::<_, Vec<_>>::new(), false);
+        let mut entries_by_peer = BTreeMap::<_, Vec<_>>::new();
         let (clock, shift) = self.read_timer_clock()?;
         if shift.is_some() {
             self.store_timer_clock(clock, shift)?;
@@ -448,7 +449,9 @@ impl Transaction<'_> {
                 self.list_last_entries(peer, position..position + 1, 1)?,
                 matches!(reference, MessageReference::Inbox(_)),
             );
-            is_exposed_to_backup |= self.has_exposed_entry(peer, &entries)?.unwrap_or(is_exposed && is_received);
+            if self.has_exposed_entry(peer, &entries)?.unwrap_or(is_exposed && is_received) {
+                self.schedule_secret_erasure(peer)?;
+            }
             entries_by_peer.entry(peer).or_default().extend(entries);
         }
         for (peer, entries) in entries_by_peer {
@@ -459,6 +462,6 @@ impl Transaction<'_> {
         if self.has_running_timer()? {
             self.store_timer_clock(clock, None)?;
         }
-        if is_exposed_to_backup { self.schedule_secret_erasure() } else { Ok(()) }
+        Ok(())
     }
 }

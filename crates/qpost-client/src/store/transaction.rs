@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use qpost_keystore::Identity;
-use qpost_messaging::conversation::BackupKeyList;
+use qpost_messaging::conversation::BackupKey;
 use qpost_protocol::ClientId;
 use qpost_rounds::{NetworkClock, Rounds};
 use qpost_runtime::{BootTime, Environment, has_file};
@@ -30,11 +30,12 @@ pub struct Records<Raw> {
     /// The same by the device's clock.
     pub(super) local_unix_millis: u64,
     pub(super) boot_time: Option<BootTime>,
+    pub(super) machine_id: Option<u128>,
     pub(super) run_id: u64,
     /// The first is the identifier of the client.
     pub(super) mailbox_ids: Arc<[ClientId]>,
     /// The keys that the cells of a write transaction announce.
-    pub(super) backup_keys: BackupKeyList,
+    pub(super) backup_keys: [Option<BackupKey>; 2],
     pub(super) events: Vec<Event>,
 }
 
@@ -48,9 +49,10 @@ impl<Raw: Readable> Records<Raw> {
             unix_millis: store.clock.get_corrected_clock().get_unix_millis(),
             local_unix_millis: store.clock.local.get_unix_millis(),
             boot_time: store.clock.local.get_boot_time(),
+            machine_id: store.clock.local.get_machine_id(),
             run_id: store.run_id,
             mailbox_ids: store.mailbox_ids.clone(),
-            backup_keys: BackupKeyList::default(),
+            backup_keys: [None; 2],
             events: Vec::new(),
         }
     }
@@ -181,7 +183,7 @@ impl Store {
         let (mut events, backup_key_file) = (Vec::new(), self.backup_key_file.read());
         let result = self.encrypted.update(|tables| {
             let mut records =
-                Records { backup_keys: backup_key_file.keys.list_public_keys(), ..Records::new(tables, self) };
+                Records { backup_keys: backup_key_file.keys.list_announced_keys(), ..Records::new(tables, self) };
             records.migrate_conversations()?;
             self.encrypted.file_identity.map_or(Ok(()), |identity| records.detect_plain_copy(identity))?;
             let output = function(&mut records)?;

@@ -1,13 +1,17 @@
 //! The key pairs of one backup file, and the encryption of a content key to one of them with HPKE.
 //!
-//! A file has one pair for each *generation*. The original announces generation 0. A restored client announces the Unix time
+//! A file has one pair for each *generation*. The original announces one of the [`CONTACT_GENERATIONS`] to each
+//! contact, so that a restored client can erase the key of one contact alone, or else generation 0. A restored client announces the Unix time
 //! of its restore in seconds, and stores only the secrets of earlier generations. A copy of it thus reads no later mail.
 //! The secrets are the leaves of a binary hash tree, so that at most 32 nodes give all earlier ones.
+
+use std::ops::Range;
 
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use qpost_protocol::ClientId;
 use qpost_protocol::codec::decode;
 use qpost_protocol::keys::Secret;
 use rand::RngExt;
@@ -18,6 +22,14 @@ use crate::{Rng, is_rule_enabled};
 
 /// Sufficient for 16 restores, each of a backup of the previous one.
 const MAX_INHERITED_NODES: usize = 512;
+
+/// The generations for contacts. They form one subtree, and precede the time of any restore.
+pub const CONTACT_GENERATIONS: Range<u32> = 128..256;
+
+/// Returns the one of the [`CONTACT_GENERATIONS`] for `contact`. It depends only on the ledger's identifier, so it reveals no other contact.
+pub fn get_contact_generation(contact: ClientId) -> u32 {
+    CONTACT_GENERATIONS.start + contact.0 % CONTACT_GENERATIONS.len() as u32
+}
 
 /// The X25519 public key of one generation.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +104,18 @@ impl BackupSecret {
             earlier.nodes.into_iter().chain(earlier.inherited_nodes).take(MAX_INHERITED_NODES).collect();
     }
 
+    /// Returns the key of each of the [`CONTACT_GENERATIONS`], if this secret is that of a file.
+    pub fn derive_contact_keys(&self) -> Option<Vec<BackupPublicKey>> {
+        CONTACT_GENERATIONS.map(|generation| self.derive_public_key(generation)).collect()
+    }
+
+    /// Returns the secret of only the [`CONTACT_GENERATIONS`] that are not among `erased_generations`, unless none remains.
+    pub fn remove_generations(self, erased_generations: &[u32]) -> Option<Self> {
+        let [nodes, inherited_nodes] = [self.nodes, self.inherited_nodes]
+            .map(|nodes| Vec::from_iter(nodes.iter().flat_map(|node| node.list_remaining_nodes(erased_generations))));
+        (nodes.len() + inherited_nodes.len() > 0).then_some(Self { file_tag: self.file_tag, nodes, inherited_nodes })
+    }
+
     /// Returns whether it decrypts cells from before its backup.
     pub fn has_inherited_nodes(&self) -> bool {
         !self.inherited_nodes.is_empty()
@@ -123,6 +147,20 @@ impl BackupSecret {
 }
 
 impl Node {
+    /// Returns the highest descendants that have only [`CONTACT_GENERATIONS`], and none of `erased_generations`.
+    fn list_remaining_nodes(&self, erased_generations: &[u32]) -> Vec<Self> {
+        let contains = |generation: &u32| u64::from(*generation).checked_shr(self.height.into()) == Some(self.prefix);
+        let count = CONTACT_GENERATIONS.filter(contains).filter(|other| !erased_generations.contains(other)).count();
+        if count == 0 {
+            return Vec::new();
+        }
+        if count as u64 == 1 << self.height {
+            return vec![self.clone()];
+        }
+        let children = (0..2).filter_map(|bit| self.derive_descendant(2 * self.prefix + bit, self.height - 1));
+        children.flat_map(|child| child.list_remaining_nodes(erased_generations)).collect()
+    }
+
     fn derive_descendant(&self, prefix: u64, height: u8) -> Option<Self> {
         let depth = self.height.checked_sub(height)?;
         let derive_child = |seed: Secret, shift: u8| seed.derive_secret("backup generation", &(prefix >> shift & 1));
@@ -155,6 +193,26 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn remaining_secret_has_exactly_the_other_contact_generations() {
+        let (file_secret, _) = BackupSecret::generate(&mut Rng::seed_from_u64(1));
+        let (mut secret, _) = file_secret.derive_restored_keys(1 << 40).unwrap();
+        let erased_generations = [128, 255, 200, 201];
+        for count in 1..=erased_generations.len() {
+            secret = secret.remove_generations(&erased_generations[count - 1..count]).unwrap();
+            for generation in (0..300).chain([1 << 20]) {
+                let is_kept =
+                    CONTACT_GENERATIONS.contains(&generation) && !erased_generations[..count].contains(&generation);
+                let expected = file_secret.derive_public_key(generation).filter(|_| is_kept);
+                assert!(
+                    secret.derive_public_key(generation) == expected,
+                    "generation is {generation}, count is {count}"
+                );
+            }
+        }
+        assert!(secret.remove_generations(&Vec::from_iter(CONTACT_GENERATIONS)).is_none());
+    }
 
     #[test]
     fn restored_secret_has_exactly_the_earlier_generations() {

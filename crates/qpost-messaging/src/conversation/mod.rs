@@ -11,7 +11,7 @@ mod ratchet;
 mod receiving_chain;
 
 pub use announcements::{Announcement, Announcements};
-pub use backup_secret::{BackupPublicKey, BackupSecret};
+pub use backup_secret::{BackupPublicKey, BackupSecret, CONTACT_GENERATIONS, get_contact_generation};
 pub use content_key::BackupKeyList;
 pub use frame::{Frame, RatchetMessage, SendOrder, SessionId, SessionRequest, V1SessionRequest};
 pub use own_keys::{BackupKey, OwnBackupKeys};

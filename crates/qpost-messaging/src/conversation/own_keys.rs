@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BackupKeyList, BackupPublicKey};
+use super::BackupPublicKey;
 use crate::is_rule_enabled;
 
 /// The public part of the key of one backup file.
@@ -35,9 +35,9 @@ impl OwnBackupKeys {
         [0, 1].map(|rank| Some(self.0[*indices.get(rank)?]))
     }
 
-    /// Returns the public keys of [`Self::list_announced_keys`].
-    pub fn list_public_keys(&self) -> BackupKeyList {
-        self.list_announced_keys().map(|key| Some(key?.public_key))
+    /// Returns whether key `id` is announced, or may be later.
+    pub fn contains_key(&self, id: u32) -> bool {
+        self.0.iter().any(|key| key.id == id)
     }
 
     /// Makes `key` the newest one.

@@ -14,6 +14,21 @@ fn list_outbox_ids(party: &Party) -> Vec<u64> {
 }
 
 #[test]
+fn saved_file_is_cancelled_with_its_unsaved_caption() {
+    let (alice, bob) = create_answered_pair();
+    let id = alice.queue_file(&bob, "map.pdf", &create_random_bytes(0, 3574));
+    // The acknowledgements of the caption are late.
+    let _caption = super::outbox::take_cell(&alice, 1);
+    alice.submit_cell(2, CellOutcome::Saved).unwrap();
+    let deletion = run_call(alice.client.delete_message(MessageReference::Outbox(id)));
+    assert_eq!(
+        (list_outcomes(deletion), alice.count_file_chunks()),
+        (vec![(DeletionOutcome::MayArrive, true)], 0),
+        "W734"
+    );
+}
+
+#[test]
 fn deleted_text_of_a_failed_cell_is_not_sent_again_whatever_happens_to_its_successor() {
     for deleted_count in [1, 2] {
         let ((alice, bob), texts) = (create_answered_pair(), ["first", "second"]);

@@ -117,15 +117,54 @@ fn text_of_an_absent_contact_is_read_after_a_deletion_and_the_waiting_mail() {
     assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
 }
 
-/// One key decrypts both texts, and the deletion must erase it.
 #[test]
-#[should_panic(expected = "L549")]
-fn text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key() {
+fn text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_of_another() {
     let (alice, bob, carol) = restore_with_exposed_note();
     bob.delete_conversation(&carol);
     bob.has_secret_after_reading(None);
     bob.receive_cell(&alice, &alice.send_message(&bob, "later", 6), None);
     assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
+}
+
+#[test]
+fn each_deletion_erases_the_key_of_its_contact_also_for_later_backups() {
+    let (alice, bob, carol) = restore_with_exposed_note();
+    let cells = [alice.send_message(&bob, "later", 6), carol.send_message(&bob, "same key", 6)];
+    let list_access =
+        |backup: &[u8]| [bob.is_wrapped_for(backup, &alice, &cells[0]), bob.is_wrapped_for(backup, &carol, &cells[1])];
+    bob.delete_conversation(&carol);
+    bob.has_secret_after_reading(None);
+    assert_eq!(list_access(&bob.write_backup()), [true, false]);
+    bob.receive_cell(&alice, &cells[0], None);
+    assert!(run_call(bob.client.delete_conversation(alice.contact.id, u64::MAX)).keeps_backup_secret);
+    bob.has_secret_after_reading(None);
+    assert_eq!(list_access(&bob.write_backup()), [false; 2]);
+    assert!(!run_call(bob.client.get_status()).backups.is_secret_erasure_due);
+    bob.erase_backup_secret();
+    assert!(bob.update(|records| records.load_backup_secret()).is_none());
+}
+
+/// One key decrypts both texts, and the deletion must erase it.
+#[test]
+#[should_panic(expected = "L549")]
+fn text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key() {
+    let (_, bob, carol) = restore_with_exposed_note();
+    bob.delete_conversation(&carol);
+    bob.has_secret_after_reading(None);
+    bob.receive_cell(&carol, &carol.send_message(&bob, "later", 6), None);
+    bob.reveal_messages(&carol);
+    assert_eq!(bob.list_texts(), ["later"], "L549: the text is undecryptable");
+}
+
+/// The file must read that contact's waiting mail, which has the same key.
+#[test]
+#[should_panic(expected = "L546")]
+fn backup_from_between_a_deletion_and_the_next_reading_lacks_the_key_of_the_deleted_text() {
+    let (_, bob, carol) = restore_with_exposed_note();
+    let cell = carol.send_message(&bob, "deleted", 4);
+    bob.receive_cell(&carol, &cell, None);
+    bob.delete_conversation(&carol);
+    assert!(!bob.is_wrapped_for(&bob.write_backup(), &carol, &cell), "L546: the file decrypts the deleted text");
 }
 
 #[test]

@@ -148,6 +148,16 @@ fn retracted_header_and_resends_and_late_cells_of_a_moved_client_violate_no_inva
 }
 
 #[test]
+fn new_header_after_the_deletion_of_a_predecessor_is_no_needless_resend() {
+    assert_eq!(find_violation(&Scenario::generate(800_371), None), None);
+}
+
+#[test]
+fn probes_follow_the_interval_after_a_late_session_request() {
+    assert_eq!(find_violation(&Scenario::generate_with_frequent_restores(800_394), None), None);
+}
+
+#[test]
 fn absent_recipient_of_long_files_violates_no_invariant() {
     assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }

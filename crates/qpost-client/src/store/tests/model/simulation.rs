@@ -118,7 +118,8 @@ impl<'a> Simulation<'a> {
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 (0..2).for_each(|side| self.check_incomplete_files(side));
-                let round = self.round + 60;
+                // The probes need session requests, of which the check of the copy can have caused one.
+                let round = (0..2).map(|side| self.get_next_request_round(side)).fold(self.round + 60, Round::max);
                 self.probe_planted_key(probed_side, round);
                 self.probe_trial_run(probed_side, round);
                 match rng.random_range(0..3) {
