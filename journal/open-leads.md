@@ -15,7 +15,6 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
 - Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
-- After an upgrade from an overloaded 0.1.0, cancelled messages counted as missing (four times; may be W132).
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
@@ -49,6 +48,7 @@ A model settled these.
 | A deletion reports `sent` for a saved file with an unsaved caption. | Real: [W734](bugs/W734-file-without-its-caption.md). |
 | After an upgrade from 0.3.0, 630 cells of a blocked flooder delayed other mail by 100 rounds. | By the code, without a test: cells of that release name no sender, so the client must fetch each to learn whose it is. That is within the deadline for such a backlog. |
 | After two restores, an undecryptable cell was counted although all mail was read. | By the code, without a test: the count is of cells, and includes receipts and the first copies of resent messages. |
+| After an upgrade from 0.1.0, cancelled messages counted as missing. | Not reproduced with the stores of three releases (`text_that_is_cancelled_after_the_upgrade_is_not_reported_as_missing`). |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
 - **Found by the tests of the later fixes**
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).

@@ -7,6 +7,17 @@
 **Fix.** Cancelling a notice undoes its change, if the client has chosen no cell since and no later message has it. Otherwise it is refused, and the error names
 `qpost disappear`. A notice that is cancelled as the successor of a text is queued again.
 
-**Tests.** The first three of `store::tests::setting_notices`.
+A model that tested this fix, and one that reviewed it, found four faults:
 
-**Cost.** A notice that has been submitted or is held can no longer be cancelled.
+| how it showed | fix |
+|---|---|
+| A released text had the cancelled lifetime, and made it take effect. | Any other message with that setting prevents the undoing, not only a later one. |
+| The cancellation also undid the contact's concurrent change (S736). | It returns to the latest setting that a message has had. |
+| A superseded notice could not be cancelled. | It can. |
+| Nor could one that a block holds. | A change stays undoable while its contact is blocked. |
+
+The reviewer found the changed tests as strict, and no dependence on mail.
+
+**Tests.** `store::tests::setting_notices`.
+
+**Cost.** A notice whose change can have left, such as one in a backup, can be cancelled only after a further change. Its `cancel_scope` does not show that.

@@ -13,7 +13,7 @@ use super::{HISTORY, Readable, Records, Table, Transaction};
 use crate::error::Result;
 use crate::polling::RECENT_ROUNDS;
 
-/// By the sender of the cell, the round of its fetch, and its digest. A sender's next one removes its old ones.
+/// By the sender of the cell, the round of its fetch, and its digest.
 const CELL_SUMMARIES: Table<CellSummary> = Table::with_version(251, 1);
 /// The most keys that the trial decryption of a waiting cell derives.
 const MAX_TRIAL_GAP: u32 = 1024;
@@ -61,10 +61,16 @@ impl Transaction<'_> {
             return Ok(());
         }
         let (round, (peer_key, _, digest)) = (cell.arrival.round, cell.get_key());
-        self.tables
-            .remove_range(CELL_SUMMARIES, (peer_key, 0, 0)..(peer_key, round.saturating_sub(RECENT_ROUNDS), 0))?;
         let summary = CellSummary { file_cell_count, part_counts };
         self.insert(CELL_SUMMARIES, (peer_key, round, digest), &summary)
+    }
+
+    /// Removes the summaries that are no longer recent in `round`.
+    pub(super) fn expire_cell_summaries(&mut self, round: Round) -> Result<()> {
+        let mut keys = self.tables.list_keys(CELL_SUMMARIES)?.into_iter();
+        keys.try_for_each(|key| {
+            if key.1 < round.saturating_sub(RECENT_ROUNDS) { self.remove(CELL_SUMMARIES, key) } else { Ok(()) }
+        })
     }
 
     /// Records the summary of a `cell` that has overtaken others, and so may wait for them. It decrypts with a copy of the ratchet.

@@ -49,13 +49,20 @@ struct OwnChange {
 }
 
 impl<Raw: Readable> Records<Raw> {
-    /// Returns the setting that the conversation with `peer` had in the restored backup, if `setting` precedes the restore. Its message
-    /// can then have reached only an earlier copy of this store, or have come from one.
-    pub(super) fn find_restored_setting(&self, peer: ClientId, setting: TimerSetting) -> Result<Option<TimerSetting>> {
+    /// Returns the setting that replaces the current one for `peer`, if the latest known one is later and precedes the restore. Nobody
+    /// resends the message of that. It ends a lifetime that old cells have caused, but never extends the one of the backup.
+    pub(super) fn find_setting_after_restore(&self, peer: ClientId) -> Result<Option<TimerSetting>> {
+        let Some(settings) = self.get(RESTORED_SETTINGS, SINGLE_KEY)? else { return Ok(None) };
+        let (restored, current) = (settings.get(&peer).copied().unwrap_or_default(), self.get_timer_setting(peer)?);
         let bound = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(self.get_single(RESTORE)?.sending_round);
-        let is_earlier = bound.is_none_or(|(times, round)| times.is_stated_by_round(setting, round));
-        let settings = self.get(RESTORED_SETTINGS, SINGLE_KEY)?.filter(|_| is_earlier);
-        Ok(settings.map(|settings| settings.get(&peer).copied().unwrap_or_default()))
+        let is_before_restore = |setting| bound.is_none_or(|(times, round)| times.is_stated_by_round(setting, round));
+        let latest = self.load_setting_history(peer)?.iter_settings().rfind(|&setting| is_before_restore(setting));
+        Ok(match latest.filter(|&latest| latest.merge_setting(current) != current) {
+            Some(latest) if latest.outlasts_lifetime(restored) => {
+                restored.outlasts_lifetime(current).then_some(restored)
+            }
+            latest => latest,
+        })
     }
 
     fn load_setting_history(&self, peer: ClientId) -> Result<SettingHistory> {
@@ -148,22 +155,47 @@ impl Transaction<'_> {
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
         let boot = self.boot_time.map(|time| (time.boot_id, unix_millis.saturating_sub(time.uptime_millis)));
         let change = OwnChange { setting, previous_setting: self.get_timer_setting(peer)?, boot };
-        let index = self.tables.iter_values(OWN_CHANGES, get_peer_keys(peer))?.count() as u64;
-        self.insert(OWN_CHANGES, (peer.0.into(), index, 0), &change)
+        self.update_own_changes(peer, |changes| changes.push(change))
     }
 
-    /// Returns to the setting before `setting`, if that is the current one and in [`OWN_CHANGES`]. Returns whether it is.
-    pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting) -> Result<bool> {
+    /// Applies `function` to the [`OWN_CHANGES`] for `peer`, oldest first.
+    fn update_own_changes<T>(&mut self, peer: ClientId, function: impl FnOnce(&mut Vec<OwnChange>) -> T) -> Result<T> {
         let mut changes = self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)?;
-        let is_current = setting == self.get_timer_setting(peer)?;
-        let Some(change) = changes.pop().filter(|change| is_current && change.setting == setting) else {
-            return Ok(false);
-        };
+        if !changes.is_empty() {
+            self.remove_values(OWN_CHANGES, get_peer_keys(peer))?;
+        }
+        let output = function(&mut changes);
+        (0..)
+            .zip(changes)
+            .try_for_each(|(index, change)| self.insert(OWN_CHANGES, (peer.0.into(), index, 0), &change))?;
+        Ok(output)
+    }
+
+    /// Lets the cancellation of a later change by the user return to `setting`, which a message of `peer` has.
+    pub(super) fn record_concurrent_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        self.update_own_changes(peer, |changes| {
+            for change in changes.iter_mut().filter(|change| change.setting.merge_setting(setting) != setting) {
+                change.previous_setting = change.previous_setting.merge_setting(setting);
+            }
+        })
+    }
+
+    /// Removes `setting` if it is in [`OWN_CHANGES`]. The setting before it takes its position.
+    pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+        let previous_setting = self.update_own_changes(peer, |changes| {
+            let previous_setting = changes.extract_if(.., |change| change.setting == setting).last()?.previous_setting;
+            let successors = changes.iter_mut().filter(|change| change.previous_setting == setting);
+            successors.for_each(|change| change.previous_setting = previous_setting);
+            Some(previous_setting)
+        })?;
+        let Some(previous_setting) = previous_setting else { return Ok(()) };
         let mut history = self.load_setting_history(peer)?;
         history.remove_setting(setting);
         self.store_setting_history(peer, &history)?;
-        self.remove(OWN_CHANGES, (peer.0.into(), changes.len() as u64, 0))?;
-        self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &change.previous_setting).map(|()| true)
+        if self.get_timer_setting(peer)? == setting {
+            self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &previous_setting)?;
+        }
+        Ok(())
     }
 
     /// Confirms the time of each change of the user for `peer`, if the servers' time and the uptime since then agree with it.
@@ -215,6 +247,10 @@ impl Transaction<'_> {
     /// Applies [`Self::record_setting_round`] to each setting without a start, because this client is online in `round`.
     pub fn date_settings(&mut self, round: Round) -> Result<()> {
         for peer in self.list_values(UNDATED_HISTORIES, ALL_KEYS, usize::MAX)? {
+            // No cell goes to a blocked contact, so its changes can still be undone.
+            if self.get_peer_state(peer)?.is_blocked {
+                continue;
+            }
             self.confirm_own_changes(peer)?;
             let mut settings = self.load_setting_history(peer)?.list_undated_settings().into_iter();
             settings.try_for_each(|setting| self.record_setting_round(peer, setting, round))?;

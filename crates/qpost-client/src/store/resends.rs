@@ -40,6 +40,7 @@ impl Transaction<'_> {
         round: Round,
         retention_rounds: u64,
     ) -> Result<()> {
+        self.expire_cell_summaries(round)?;
         self.apply_pending_rollbacks(files)?;
         let mut ids = BTreeSet::new();
         if let Some(last_start_round) = round.checked_sub(ResendTimeouts::get_min_timeout_rounds(retention_rounds)) {

@@ -19,17 +19,21 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    /// Undoes the change of message `outbox_id` to `peer`, if that is a notice. Fails if the change can have left, or has a later message.
+    /// Undoes the change of message `outbox_id` to `peer`, if that is a notice. If the change can have left, or another message has it,
+    /// this fails unless a later change has superseded it.
     pub(super) fn undo_noticed_change(&mut self, peer: ClientId, outbox_id: u64) -> Result<()> {
         if !self.is_setting_notice(outbox_id)? {
             return Ok(());
         }
-        let is_last = self.list_sent_ids(peer, u64::MAX)?.first() == Some(&outbox_id);
-        let is_held = self.find_held_message(peer, outbox_id)?.is_some();
-        match is_last && !is_held && self.undo_own_change(peer, self.get_sent_setting(outbox_id)?)? {
-            true => Ok(()),
-            false => Err(ClientError::LifetimeInEffect(outbox_id)),
+        let (setting, mut is_final) =
+            (self.get_sent_setting(outbox_id)?, self.find_held_message(peer, outbox_id)?.is_some());
+        for id in self.list_sent_ids(peer, u64::MAX)?.into_iter().filter(|&id| id != outbox_id) {
+            is_final |= self.get_sent_setting(id)? == setting;
         }
+        if !is_final {
+            self.undo_own_change(peer, setting)?;
+        }
+        if self.get_timer_setting(peer)? == setting { Err(ClientError::LifetimeInEffect(outbox_id)) } else { Ok(()) }
     }
 
     /// Queues a notice of the current setting for `peer`, because an earlier one was cancelled together with its predecessor.

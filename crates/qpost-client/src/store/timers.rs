@@ -227,9 +227,6 @@ impl Transaction<'_> {
     /// Adopts a later `setting` that `peer`, or the owner of that group, has stated without a message. This client may be new or
     /// restored, or may not have the message yet. A contact extends a lifetime only by a message, which the user sees. Nobody resends
     /// a group's message to a member that has missed it.
-    ///
-    /// Nor does anybody resend one from before a restore. Such a setting ends one that old cells have caused, but never extends the
-    /// lifetime beyond that of the backup.
     pub(super) fn recover_timer_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         let setting = setting.clamp_fields();
         let old_setting = self.get_timer_setting(peer)?;
@@ -238,17 +235,21 @@ impl Transaction<'_> {
         }
         let is_later = old_setting.merge_setting(setting) == setting;
         if setting.shortens_lifetime(old_setting) || (is_later && crate::is_group_id(peer)) {
-            return self.store_unmarked_setting(peer, setting);
+            self.store_unmarked_setting(peer, setting)?;
         }
         self.add_to_setting_history(peer, setting)?;
-        match self.find_restored_setting(peer, setting)?.filter(|_| is_later) {
-            Some(restored) if !setting.outlasts_lifetime(restored) => self.store_unmarked_setting(peer, setting),
-            Some(restored) if restored.outlasts_lifetime(old_setting) => {
-                self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
-                self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &restored)
-            }
-            _ => Ok(()),
+        self.apply_setting_after_restore(peer)
+    }
+
+    /// Makes the result of [`Records::find_setting_after_restore`] the current setting, although it can be an earlier one.
+    fn apply_setting_after_restore(&mut self, peer: ClientId) -> Result<()> {
+        if !crate::is_group_id(peer)
+            && let Some(setting) = self.find_setting_after_restore(peer)?
+        {
+            self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
+            self.insert(TIMER_SETTINGS, (peer.0.into(), 0, 0), &setting)?;
         }
+        Ok(())
     }
 
     /// Gives the message at `position` the `setting`, if that is later and shorter than its own.
@@ -302,6 +303,8 @@ impl Transaction<'_> {
         let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
         if is_adopted {
             self.record_setting(peer, carried_setting)?;
+            self.record_concurrent_setting(peer, carried_setting)?;
+            self.apply_setting_after_restore(peer)?;
             first_round.map_or(Ok(()), |round| self.record_setting_round(peer, carried_setting, round))?;
         }
         let new_setting = self.get_timer_setting(peer)?;

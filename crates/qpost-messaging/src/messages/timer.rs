@@ -148,6 +148,11 @@ impl SettingHistory {
         is_new
     }
 
+    /// Iterates oldest first.
+    pub fn iter_settings(&self) -> impl DoubleEndedIterator<Item = TimerSetting> + '_ {
+        self.0.iter().map(|&(setting, _)| setting)
+    }
+
     /// Removes `setting`, which has never left the device.
     pub fn remove_setting(&mut self, setting: TimerSetting) {
         self.0.retain(|&(other, _)| other != setting);

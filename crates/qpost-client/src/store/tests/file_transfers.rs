@@ -53,6 +53,18 @@ pub(super) fn transfer_cells(sender: &Party, recipient: &Party, rounds: std::ops
 }
 
 #[test]
+fn summaries_of_cells_are_removed_although_their_sender_writes_no_more() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_file(&bob, "map.pdf", &create_random_bytes(0, 9000));
+    transfer_cells(&alice, &bob, 1..9);
+    let counts = [9, 9 + crate::polling::RECENT_ROUNDS].map(|round| {
+        bob.apply_retention(round);
+        bob.update(|records| records.count_file_cells(alice.contact.id, 9))
+    });
+    assert_eq!(counts, [4, 0]);
+}
+
+#[test]
 fn longest_file_takes_one_cell_per_chunk_and_its_estimate_is_exact() {
     let ((alice, bob), content) = ((Party::create(0), Party::create(1)), create_random_bytes(0, MAX_FILE_BYTES));
     alice.queue_file(&bob, "map.pdf", &content);

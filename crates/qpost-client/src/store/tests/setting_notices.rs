@@ -25,13 +25,17 @@ fn cancellation_of_a_notice_undoes_a_change_that_has_not_left() {
 
 #[test]
 fn cancellation_of_a_notice_is_refused_once_its_change_can_have_left() {
-    for cause in ["cell", "later text", "later change", "restore"] {
+    for cause in ["cell", "later text", "released text", "restore"] {
         let (mut alice, bob) = create_online_pair();
+        if cause == "released text" {
+            alice.queue_message(&bob, "held");
+            alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+        }
         let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
         match cause {
             "cell" => _ = alice.submit_cell(100, CellOutcome::Failed),
             "later text" => alice.queue_message(&bob, "text"),
-            "later change" => _ = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10))),
+            "released text" => _ = alice.release_messages(),
             _ => alice = restore_after_minutes(&alice.write_backup(), 7, 1),
         }
         let result = alice.client.store.update(|records| records.cancel_messages(id, true));
@@ -88,4 +92,57 @@ fn receipt_fits_beside_a_full_chunk_after_many_confirmed_changes() {
     });
     bob.receive_cell(&alice, &alice.submit_cell(101, DELIVERED).unwrap(), None);
     assert!(bob.is_everything_read());
+}
+
+#[test]
+fn cancellation_of_a_notice_keeps_the_concurrent_change_of_the_contact() {
+    let (alice, bob) = create_online_pair();
+    bob.update_at([-1; 2], |records| records.change_timer_setting(alice.contact.id, Some(10)));
+    let notice = bob.send_message(&alice, "notice", 99);
+    let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(3600)));
+    alice.receive_cell(&bob, &notice, None);
+    run_call(alice.client.cancel_message(id));
+    assert_eq!(get_lifetimes(&alice, &bob), [Some(10); 2], "S736");
+}
+
+#[test]
+fn superseded_notice_is_cancellable_and_its_unsent_lifetime_reaches_no_text() {
+    for is_restored in [false, true] {
+        let (mut alice, bob) = create_online_pair();
+        let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+        if is_restored {
+            alice = restore_after_minutes(&alice.write_backup(), 7, 0);
+        }
+        let later_id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(3600)));
+        assert_eq!(run_call(alice.client.cancel_message(id)), is_restored);
+        assert_eq!(get_lifetimes(&alice, &bob)[0], Some(3600));
+        run_call(alice.client.cancel_message(later_id));
+        assert_eq!(get_lifetimes(&alice, &bob)[0], is_restored.then_some(10));
+    }
+}
+
+#[test]
+fn notice_that_a_block_holds_is_cancellable_after_further_rounds() {
+    let (alice, bob) = create_online_pair();
+    let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+    run_call(alice.client.set_blocked(bob.contact.id, true));
+    assert!(alice.submit_cell(100, DELIVERED).is_none());
+    run_call(alice.client.cancel_message(id));
+    assert_eq!(get_lifetimes(&alice, &bob), [None; 2]);
+}
+
+#[test]
+fn old_text_that_is_shown_after_a_later_setting_revives_no_lifetime_of_a_restored_client() {
+    let (alice, bob) = create_online_pair();
+    bob.update_at([-20; 2], |records| records.change_timer_setting(alice.contact.id, Some(3600)));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "notice", 80), None);
+    let backup = alice.write_backup();
+    bob.update_at([-10; 2], |records| records.change_timer_setting(alice.contact.id, Some(10)));
+    let old_cell = bob.send_message(&alice, "password", 90);
+    bob.update_at([-5; 2], |records| records.change_timer_setting(alice.contact.id, Some(86_400)));
+    let setting = bob.update(|records| records.get_timer_setting(alice.contact.id));
+    let alice = restore_after_minutes(&backup, 7, 0);
+    alice.update(|records| records.recover_timer_setting(bob.contact.id, setting));
+    alice.receive_cell(&bob, &old_cell, None);
+    assert_eq!(get_lifetimes(&alice, &bob), [Some(3600), Some(86_400)], "L731");
 }

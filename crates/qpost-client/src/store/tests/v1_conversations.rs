@@ -62,6 +62,23 @@ fn count_missing_messages(party: &Party) -> u64 {
 }
 
 #[test]
+fn text_that_is_cancelled_after_the_upgrade_is_not_reported_as_missing() {
+    for ((release, bytes), cancelled_count) in FIXTURES.into_iter().flat_map(|fixture| [(fixture, 1), (fixture, 2)]) {
+        let (alice, bob, cells): Fixture = decode(bytes).unwrap();
+        let (alice, bob) = (alice.open_party(false, 7), bob.open_party(false, 9));
+        cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        let outbox = run_call(alice.client.list_outbox());
+        for message in outbox.iter().rev().filter(|message| message.to_id == bob.contact.id).take(cancelled_count) {
+            run_call(alice.client.cancel_message(message.id));
+        }
+        alice.queue_message(&bob, "new");
+        exchange_cells(&alice, &bob, 20..80);
+        let last = run_call(bob.client.list_inbox(0)).pop().unwrap();
+        assert_eq!((&*last.text, last.missing_count), ("new", 0), "{release}, cancelled_count is {cancelled_count}");
+    }
+}
+
+#[test]
 fn cells_in_flight_are_read_without_their_sender_and_the_queue_follows() {
     for ((release, bytes), is_restored) in FIXTURES.into_iter().flat_map(|fixture| [(fixture, false), (fixture, true)])
     {
