@@ -1,6 +1,6 @@
 //! After a fault or an overload, no further work keeps the network from committing and reading.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 use std::sync::Arc;
@@ -161,6 +161,30 @@ fn polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_nee
         unanswered_rounds.windows(2).all(|pair| pair[0] + 1 < pair[1]),
         "unanswered_rounds is {unanswered_rounds:?}"
     );
+}
+
+/// Records the round and the bytes of each message with shares of mailboxes.
+struct MailboxMeter(Arc<Mutex<BTreeMap<Round, usize>>>);
+
+impl Observer for MailboxMeter {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if let (Ok(((0u8, round), _)), "mailbox return") = (postcard::take_from_bytes::<(u8, Round)>(payload), step) {
+            *self.0.lock().entry(round).or_default() += payload.len();
+        }
+    }
+}
+
+/// Clients without a reply add a second gateway, and each gateway would get the same mailboxes again in every round.
+#[test]
+fn mailboxes_take_no_more_of_a_full_link_than_of_an_idle_one() {
+    let [idle_bytes, full_bytes] = [100, 1].map(|mbit_per_second| {
+        let (mut cluster, byte_counts) = (start_cluster(1, 10, 24), Arc::<Mutex<BTreeMap<_, _>>>::default());
+        limit_links(&mut cluster, mbit_per_second);
+        *cluster.servers[3].interceptor.lock() = Some(Box::new(MailboxMeter(byte_counts.clone())));
+        run_until_round_time(&mut cluster, 20.0);
+        byte_counts.lock().range(10..18).map(|(_, byte_count)| byte_count).sum::<usize>()
+    });
+    assert!((1..=idle_bytes).contains(&full_bytes), "full_bytes is {full_bytes}, idle_bytes is {idle_bytes}");
 }
 
 /// The shuffles run without a pause, and each takes over two rounds.

@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+use qpost_protocol::Round;
+
+/// The rounds after one whose replies the link has not carried in which it counts as full.
+const FULL_LINK_ROUNDS: Round = 4;
 /// The fetches divided by this are answered however full the link is, so that four doublings restore all.
 const MIN_ANSWERED_DIVISOR: usize = 16;
 
@@ -17,9 +21,16 @@ pub struct ScanCapacity {
     fetch_duration: Duration,
     /// The most fetches of a round whose replies the link carries, if it has had a backlog.
     link_limit: Option<usize>,
+    /// The latest round whose replies the link has not carried in time.
+    pub full_link_round: Option<Round>,
 }
 
 impl ScanCapacity {
+    /// Returns whether the link has recently been too slow for the replies, as of `round`.
+    pub fn has_full_link(&self, round: Round) -> bool {
+        self.full_link_round.is_some_and(|full_round| full_round.abs_diff(round) <= FULL_LINK_ROUNDS)
+    }
+
     /// Returns how many of a round's `fetch_count` fetches the link allows. `has_backlog` is whether it still holds the
     /// replies of an earlier round.
     pub fn update_link_limit(&mut self, fetch_count: usize, has_backlog: bool) -> usize {

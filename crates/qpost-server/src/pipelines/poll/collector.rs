@@ -323,6 +323,34 @@ mod tests {
         }
     }
 
+    /// Three servers have idle links. The others withhold their shares, or have them in a long queue.
+    #[tokio::test(start_paused = true)]
+    async fn shares_that_follow_the_timeouts_complete_a_deferred_reply() {
+        let keys = Vec::from_iter((0..10).map(|index| LinkKey(Secret::from_bytes([index; 32]))));
+        let ((responses, mut receiver), mut relayed) = (mpsc::channel(2), RelayedRound::default());
+        let ((context, fetch), format) = (create_fetch(&keys, responses), PollFormat::from_threshold(2));
+        let (client, servers) = (context.id.client, ServerSet::from_iter((0..10).map(ServerId)));
+        relayed.fetches.insert(client, fetch);
+        for (server, key) in servers.iter().zip(&keys) {
+            let mut share = vec![Fp::ZERO; context.scheme.get_reply_share_length(FetchWidth::Half)];
+            pad_poll_share(key, &context, format, &mut share);
+            let empty = ReplyShares::new(1, ReplyKind::Polls(format));
+            let message = match server.0 {
+                3..6 => ReplyShares { withheld: vec![client], ..empty },
+                _ => ReplyShares { clients: vec![client], shares: share.into(), ..empty },
+            };
+            relayed.add_shares(server, &message, &servers, STRAGGLER_TIMEOUT);
+            while let (5.., Some(deadline)) = (server.0, relayed.handle_deadlines()) {
+                tokio::time::sleep_until(deadline).await;
+            }
+        }
+        let received = std::iter::from_fn(|| match receiver.try_recv().map(|response| *response) {
+            Ok(Response::Polls { reply, .. }) => Some(matches!(reply.outcome, PollOutcome::Decoded { .. })),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(received), [false, true]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn half_rows_wait_for_the_deferred_syndromes_which_t_servers_alone_do_not_request() {
         let (epoch, id) = (create_genesis_state(75).epoch, SubmissionId { round: 1, client: ClientId(0) });

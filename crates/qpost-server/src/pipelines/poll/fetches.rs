@@ -198,7 +198,11 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
             }
         }
     }
-    let [fetches, duplicates] = select_gateways(ranked_parts);
+    let [fetches, mut duplicates] = select_gateways(ranked_parts);
+    // Clients add a second gateway after late replies. Its copies would then displace the replies to other clients.
+    if polls.scan_capacity.lock().has_full_link(round) {
+        duplicates.clear();
+    }
     OpenedFetches { round, batch_count, fetches, duplicates }
 }
 

@@ -16,7 +16,8 @@ use super::scans::run_long_scans;
 use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
-fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes) {
+/// With `is_reduced`, it answers only the fetches that ask for all sums: the first of a session, and one in four of the others.
+fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes, is_reduced: bool) {
     polls.context.report_phase(opened.round, Phase::Mailbox);
     let layout = mailboxes.shares.get_layout();
     let CommittedMailboxes { round: commit_round, version, first_row, first_retained_row, .. } = *mailboxes;
@@ -37,7 +38,8 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
     let choose_set = |has_all_sums| layout.sum_set.choose_reply_set(has_all_sums, opened.round);
     let get_sum_set = |fetch: &OpenedFetch| choose_set(fetch.share.context.header.has_all_sums);
     for sum_set in BTreeSet::from([false, true].map(choose_set)) {
-        let shares = opened.fetches.iter().filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
+        let fetches = opened.fetches.iter().filter(|(_, fetch)| !is_reduced || fetch.share.context.header.has_all_sums);
+        let shares = fetches.filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
             let share = mailboxes.shares.compute_reply_share(client, sum_set);
             (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
         });
@@ -72,12 +74,14 @@ async fn answer_mailbox_reads(
         let unsent = available.filter(|(opened, committed)| last_sent != Some((opened.round, committed.version)));
         let send_when_due = async {
             let (opened, committed) = unsent?;
+            let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
             if committed.round < opened.round {
-                let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
                 let fraction = if is_repeat { MAILBOX_REPEAT_TIME } else { MAILBOX_FALLBACK_TIME };
                 polls.context.sleep_until_round_time(opened.round + 1, fraction).await;
             }
-            send_mailboxes(polls, &opened, &committed);
+            // Most clients have a repeated version, and it would take a full link from the polls.
+            let is_reduced = is_repeat && polls.scan_capacity.lock().has_full_link(opened.round);
+            send_mailboxes(polls, &opened, &committed, is_reduced);
             Some((opened.round, committed.version))
         };
         tokio::select! {

@@ -12,6 +12,7 @@ mod mailbox;
 mod manifest;
 mod pending_reply;
 mod replies;
+mod reply_window;
 mod row_reader;
 mod scans;
 mod senders;

@@ -353,7 +353,7 @@ impl PendingReply {
             self.limit_deadline(0.0);
         } else if can_request {
             self.limit_deadline(if can_get_missing_shares { REPLACEMENT_TIMEOUT_COUNT } else { 0.0 });
-        } else if available_count >= self.quorum && self.requested == Requested::Nothing {
+        } else if available_count >= self.quorum && (self.requested == Requested::Nothing || self.deadline.is_none()) {
             let is_nearly_complete = self.senders.len() + epoch.threshold >= epoch.holders.len();
             self.limit_deadline(if is_nearly_complete { 1.0 } else { QUORUM_TIMEOUT_COUNT });
         }
@@ -378,7 +378,12 @@ impl PendingReply {
                 self.fetch.unsent_mailboxes.lock().extend(MailboxReply::from_shares(epoch, upload, format, shares));
                 None
             }
-            ReplyKind::Polls(format) if count < self.quorum => Some(self.describe_missing_shares(format)),
+            ReplyKind::Polls(format) if count < self.quorum => {
+                // On full links the missing shares are only queued. They still complete the reply.
+                self.fetch.send_response(self.describe_missing_shares(format));
+                self.deadline = None;
+                return false;
+            }
             ReplyKind::Polls(format) => {
                 let reply = match self.requested {
                     Requested::Checksums => PollReply::from_checksums(epoch, upload, format, shares, &self.checksums),

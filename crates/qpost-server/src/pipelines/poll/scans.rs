@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::fetches::OpenedFetches;
 use super::replies::{ReplyKind, send_reply_shares};
+use super::reply_window::ReplyWindow;
 use super::row_reader::open_row_reader;
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
@@ -71,11 +72,11 @@ fn defer_fetches(polls: &Polls, scan: &Scan, clients: impl Iterator<Item = Clien
 }
 
 /// Sends `shares` in their order, as fast as the link takes them, and defers those that are left at `end_time` of the round after the next.
-/// Replies that no client awaits any longer would otherwise stay queued ahead of those of later rounds.
 async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Option<Vec<Fp>>)>, end_time: f64) {
     let (context, round, mut shares) = (&polls.context, scan.opened.round, shares.into_iter().peekable());
     let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
     let max_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
+    let mut window = ReplyWindow::new(max_bytes, context.get_view().state.threshold);
     loop {
         let mut burst_bytes = 0;
         let burst = std::iter::from_fn(|| {
@@ -84,36 +85,28 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
             Some((client, None, share))
         });
         let sent = send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), burst);
-        let count_queued_bytes = || {
-            let (priority, responsive) = (Topic::Reply.get_priority(), context.get_responsive_servers());
-            let sent = sent.iter().filter(|&&(gateway, _)| responsive.contains(gateway));
-            // Repair and snapshots use the same queues.
-            sent.map(|&(gateway, byte_count)| context.mesh.get_priority_bytes(gateway, priority).min(byte_count))
-                .sum::<usize>()
-        };
+        sent.into_iter().for_each(|(gateway, byte_count)| window.record_reply(gateway, byte_count));
         if shares.peek().is_none() {
             return;
         }
-        let (mut sample, mut sample_end) =
-            (TrafficSample::new(&context.traffic), Instant::now() + context.timeouts.message);
-        while 2 * count_queued_bytes() > max_bytes {
-            if context.has_round_time_passed(round + REPLY_ROUNDS, end_time) {
-                let clients = Vec::from_iter(shares.map(|(client, _)| client));
-                tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
-                polls.record_overload(round, &clients);
-                return defer_fetches(polls, scan, clients.into_iter());
-            }
-            if Instant::now() >= sample_end {
-                // On an idle link the replies wait for a slow gateway, which must not delay those to the others.
-                if !sample.has_exceeded_rate(&context.traffic, BUSY_UTILIZATION * context.link_bytes_per_second as f64)
-                {
-                    break;
-                }
-                sample_end = Instant::now() + context.timeouts.message;
-            }
-            tokio::time::sleep(context.timeouts.tick).await;
+        let (mut sample, busy_rate) =
+            (TrafficSample::new(&context.traffic), BUSY_UTILIZATION * context.link_bytes_per_second as f64);
+        let count_queued_bytes = |gateway| match context.mesh.get_priority_bytes(gateway, Topic::Reply.get_priority()) {
+            byte_count @ 1.. if !context.mesh.get_unresponsive_peers().contains(gateway) => byte_count,
+            _ => 0,
+        };
+        let is_link_busy = || sample.has_exceeded_rate(&context.traffic, busy_rate);
+        tokio::select! {
+            biased;
+            () = window.wait_for_space(&context.timeouts, count_queued_bytes, is_link_busy) => {}
+            () = context.sleep_until_round_time(round + REPLY_ROUNDS, end_time) => break,
         }
     }
+    let clients = Vec::from_iter(shares.map(|(client, _)| client));
+    tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
+    polls.record_overload(round, &clients);
+    polls.scan_capacity.lock().full_link_round = Some(round);
+    defer_fetches(polls, scan, clients.into_iter());
 }
 
 /// Scans the windows of `clients`, which are all in `tier`, and sends the shares. It ends at `end_time` of the round after the
@@ -183,6 +176,9 @@ pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
     let (clients, mut answered_count) = (list_tier_clients(&scan, 0), 0);
     let max_delay = context.parameters.get_round_duration().mul_f64(MAX_REPLY_QUEUE_ROUNDS);
     let has_backlog = context.mesh.get_queue_delay(Topic::Reply.get_priority()) > max_delay;
+    if has_backlog {
+        polls.scan_capacity.lock().full_link_round = Some(round);
+    }
     let max_count = polls.scan_capacity.lock().update_link_limit(clients.len(), has_backlog);
     let end_millis = context.parameters.get_round_time(round + REPLY_ROUNDS, SHORT_SCAN_END_TIME);
     loop {
