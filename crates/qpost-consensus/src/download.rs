@@ -26,6 +26,8 @@ struct Source {
     /// The chunks of the latest request that have not arrived, and the time of that request.
     request: Option<(Vec<Digest>, Instant)>,
     timeout: Duration,
+    /// When it was last asked for a newer index.
+    renewal_time: Option<Instant>,
 }
 
 /// A chunk of a target that has not arrived.
@@ -77,7 +79,12 @@ impl SnapshotDownload {
 
     /// Makes `peer` a source whose index is awaited, unless it is one.
     pub fn add_source(&mut self, peer: ServerId) {
-        self.sources.entry(peer).or_insert(Source { index: Vec::new(), request: None, timeout: self.min_timeout });
+        self.sources.entry(peer).or_insert(Source {
+            index: Vec::new(),
+            request: None,
+            timeout: self.min_timeout,
+            renewal_time: None,
+        });
     }
 
     /// Records the `index` of `peer`, which becomes a target if `is_target`. A further target displaces the least advanced one.
@@ -140,6 +147,12 @@ impl SnapshotDownload {
         let Some((_, start_time)) = source.request.take_if(|(digests, _)| digests.is_empty()) else { return false };
         source.timeout = self.min_timeout.max(2 * start_time.elapsed());
         true
+    }
+
+    /// Returns whether `peer`, which lacks a requested chunk, may be asked for its index now. It may once per `min_timeout`.
+    pub fn try_renew_index(&mut self, peer: ServerId) -> bool {
+        let is_due = |source: &&mut Source| source.renewal_time.is_none_or(|time| time.elapsed() >= self.min_timeout);
+        self.sources.get_mut(&peer).filter(is_due).map(|source| source.renewal_time = Some(Instant::now())).is_some()
     }
 
     /// Removes a target whose chunks have all arrived, and returns it with its snapshot, unless its index has false lengths.
@@ -270,6 +283,7 @@ mod tests {
         (1..9).for_each(|id| download.record_index(ServerId(id), create_snapshot(2, 1).index, true));
         assert_eq!(download.get_sources(), [0, 6, 7, 8].map(ServerId).into_iter().collect());
         let snapshots = [create_snapshot(1, 2)];
+        assert_eq!([0, 0, 1].map(|id| download.try_renew_index(ServerId(id))), [true, false, false]);
         download.record_index(ServerId(0), snapshots[0].index.clone(), false);
         assert!(download.missing_chunks.values().filter(|chunk| chunk.target_rank == 0).count() <= 2);
     }

@@ -157,7 +157,7 @@ impl<A: Application> Engine<A> {
         let snapshot = &mut self.instance.fetch_timers.snapshot;
         match chunks {
             Some(chunks) if snapshot.record_chunks(from, &chunks) => self.continue_download().await?,
-            None if snapshot.get_sources().contains(from) => self.request_successors(from),
+            None if snapshot.try_renew_index(from) => self.request_successors(from),
             _ => {}
         }
         Ok(())
