@@ -71,9 +71,20 @@ their links. Rows at the shuffle's priority, or one byte for three, read after 4
 With 10 servers, 24 mailboxes and two fifths of the needed rate, 4 of 15 rounds had an answered fetch without the first two fixes, 10 with the first, and 14 or 15 with both. The test is
 `polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`. **Cost.** A server that declares too little needs a few seconds to reach its rate.
 
-A reviewing model found that one slow gateway could hold back all later replies. A server therefore waits only while its link is busy. That has no test of its own. Another model
-found by reading that a full link below a quarter of its declared rate then counts as idle, and queues all replies as before. That remains, without a test. The wait should end early
-only if another gateway of the burst has an empty queue.
+A model traced these further causes, on virtual time or by reading.
+
+| cause | fix | test that fails without it |
+|---|---|---|
+| One slow gateway held back all later replies. | On an idle link, a server stops waiting for the gateways with the longest queues. | `slow_gateways_on_an_idle_link_hold_back_no_reply_to_the_others` |
+| A full link below a quarter of its declared rate then counted as idle, and queued all replies. | It does so for at most t gateways. | `full_link_queues_few_replies_also_if_it_seems_idle_by_its_declared_rate` |
+| Servers that did not deal sent their shares at once. That started the gateway's timeouts of a second, while the other shares were queued for 4 to 8 s, and it dropped those. | It still tells the client, and completes the reply with later shares. | `shares_that_follow_the_timeouts_complete_a_deferred_reply` |
+| Clients without a reply add a second gateway, which doubled the shares. An unchanged version of the mailboxes also went to every client in every round. Both took 100 of the 135 KB that replies had. | For 4 rounds after its link has deferred replies, a server answers only the first gateway, and repeats a version only for the fetches of all sums. | `mailboxes_take_no_more_of_a_full_link_than_of_an_idle_one` |
+
+The first two tests have a modelled link, since the simulated sockets take 256 KB before they block. At two fifths of the needed rate, the last two fixes raised the answered fetches of 16 rounds
+from 110 and 137 to 146 and 164, with seeds 1 and 2. One round of each run still had none.
+
+**Cost.** On a full link, a client whose first gateway fails gets no reply in that round, and one that has missed a version of its mailbox waits up to 4 rounds for it. A gateway keeps the
+shares of a deferred reply for up to two more rounds.
 
 ## H310 and H225
 
@@ -101,6 +112,21 @@ With a fifth of the needed link rate, or with processors as slow, a shuffle has 
 
 Further changes were tried, and none answered every round at a fifth of the rate: the highest priority for the poll attempts or for the mailboxes, one byte for three, no repeated mailboxes, and a rate
 down to 70% of the declared one. The steps of the polls still took seconds each, so an attempt outlasted a round. The lower rate also made slow shuffles time out.
+
+A later model built switches for the following, on top of all fixes above. The table has the rounds from 10 to 20 with an answered fetch, of 11, with one or two seeds.
+
+| change | rounds |
+|---|---|
+| None | 1 to 3 |
+| Links without a limit, and only the pacer at the declared rate | 9 |
+| One reply per round once the queue is not empty | 4 |
+| The same, with replies or polls at the highest priority | 7 |
+| The same, and a backlog never raises the pacer's rate | 10 |
+| The same, and polls start at the deadline, with or without shorter waits for stragglers or one byte for three | 8 to 11 |
+
+The steps of the polls wait in the links' own queues, for up to 6 s each. Two things fill those. The rate rises by a tenth every 80 ms, although a queue shows only after 0.5 s. The shares of one reply
+also arrive at one gateway together, and take 3 s of a downlink that the dealings already fill. A fixed rate was not kept: a network that declares too little would stay overloaded for good. What is left to try is
+a rate control for each peer, with the delay that the receiver measures sent back in its records.
 
 No rule can commit cells in every round of any overload. Each commit refreshes all mailboxes and shuffles a cell of every online one, and those bytes alone can exceed a round.
 
