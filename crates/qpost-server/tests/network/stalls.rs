@@ -189,3 +189,38 @@ fn rounds_commit_without_a_pause_after_an_overload_has_ended() {
         cases.chunks(8).for_each(|cases| _ = scope.spawn(move || cases.iter().for_each(check_case)))
     });
 }
+
+/// Runs 30 rounds, and fails if two in a row have no commit, or a later text is not read.
+fn assert_steady_commits(cluster: &mut Cluster) {
+    let log = cluster.servers[5].log.clone();
+    let first_index = log.lock().commits.len() - 1;
+    cluster.run_rounds(30);
+    let rounds = Vec::from_iter(log.lock().commits[first_index..].iter().map(|&(round, _)| round));
+    assert!(rounds.len() >= 15 && rounds.windows(2).all(|pair| pair[1] <= pair[0] + 2), "rounds is {rounds:?}");
+    cluster.send_text(0, 1);
+    cluster.assert_all_read(6);
+}
+
+#[test]
+fn server_whose_link_is_far_below_its_declared_rate_costs_at_most_one_commit_in_a_row() {
+    let options = ClusterOptions { client_count: 12, has_jitter: true, row_count: 0 };
+    let mut cluster = Cluster::start_with_options(1, 10, ParameterChanges::default(), options);
+    cluster.simulation.set_host_bandwidth(cluster.servers[0].host, 1_000_000.try_into().ok());
+    assert_steady_commits(&mut cluster);
+}
+
+/// The messages of a round take each processor about half of it.
+#[test]
+fn orders_for_short_epochs_and_a_higher_capacity_stall_no_busy_servers() {
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges::default());
+    let time = ProcessingTime { per_message: Duration::from_millis(15), ..Default::default() };
+    cluster.servers.iter().for_each(|server| cluster.simulation.set_host_processing_time(server.host, time));
+    for changes in [
+        ParameterChanges { epoch_rounds: Some(3), ..Default::default() },
+        ParameterChanges { client_capacity: Some(30), ..Default::default() },
+    ] {
+        let order = cluster.network.organizer.set_parameters(&changes).unwrap();
+        cluster.submit_order(order).unwrap();
+    }
+    assert_steady_commits(&mut cluster);
+}
