@@ -44,6 +44,10 @@ use crate::{Phase, ServerError};
 /// An attempt is *slow* after this many overdue timeouts, which are a quarter of a round, plus the time of its transfers.
 const SLOW_ATTEMPT_TIMEOUT_COUNT: u32 = 5;
 
+/// The fraction of the round after the next at which an attempt ends. Its replies would follow their clients' timeouts, and the
+/// attempt of the next round could no longer start.
+const LATEST_ATTEMPT_END_TIME: f64 = 0.75;
+
 /// An attempt whose transcript a quorum has endorsed.
 struct EndorsedAttempt<'a> {
     scan: Scan,
@@ -373,6 +377,9 @@ impl PollPipeline<'_> {
                 biased;
                 result = Box::pin(prepare_scan(self.polls, &attempt, &opened, is_whole)) => result,
                 () = wait_for_slow_leader(&attempt) => Err(AttemptError::Timeout("the first attempt of the polls")),
+                () = self.polls.context.sleep_until_round_time(round + super::REPLY_ROUNDS, LATEST_ATTEMPT_END_TIME) => {
+                    Err(AttemptError::Timeout("the attempt"))
+                }
             };
             if matches!(result, Err(AttemptError::LeftOut(_))) {
                 // Participants that have yet to get the manifest would follow this server into the retry.
