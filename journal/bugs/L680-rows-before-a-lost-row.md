@@ -24,6 +24,8 @@ Clients already regard zeros as no answer, so they keep the cell and poll it aga
 **Tests.** `mail_before_a_row_that_no_server_has_is_read` failed before. `mail_between_many_lost_rows_is_read_although_the_latest_is_recent`,
 `mail_in_rows_that_only_absent_servers_hold_is_read_after_their_return` and `texts_beside_lost_lines_are_read_and_one_in_them_after_its_holders_return` fail if no row counts as lost.
 
+The view test passes with 25 servers. Another model reviewed the change against the invariants, and had no objection.
+
 **Cost.** One byte per entry into an attempt and per manifest, and about 8 for each range that a server lacks. Beyond 256 ranges, the rows between the closest lost ones read as zeros too.
 A scan of a lost row counts toward its own age, so after its return it waits for the next scan of its level. A random page passes for a marked one with a probability of 2^-13, and then
 needs a second reading like any other. A writer that has not read a lost line waits for it, as before, until it returns, expires, or a restart voids it.

@@ -79,8 +79,9 @@ A model traced these further causes, on virtual time or by reading.
 | A full link below a quarter of its declared rate then counted as idle, and queued all replies. | It does so for at most t gateways. | `full_link_queues_few_replies_also_if_it_seems_idle_by_its_declared_rate` |
 | Servers that did not deal sent their shares at once. That started the gateway's timeouts of a second, while the other shares were queued for 4 to 8 s, and it dropped those. | It still tells the client, and completes the reply with later shares. | `shares_that_follow_the_timeouts_complete_a_deferred_reply` |
 | Clients without a reply add a second gateway, which doubled the shares. An unchanged version of the mailboxes also went to every client in every round. Both took 100 of the 135 KB that replies had. | For 4 rounds after its link has deferred replies, a server answers only the first gateway, and repeats a version only for the fetches of all sums. | `mailboxes_take_no_more_of_a_full_link_than_of_an_idle_one` |
+| An attempt that timed out after two rounds had also missed the entry into the next round's. | It ends at 0.75 of the round after the next, when its replies would be too late. | `polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`, on one build |
 
-The first two tests have a modelled link, since the simulated sockets take 256 KB before they block. At two fifths of the needed rate, the last two fixes raised the answered fetches of 16 rounds
+The first two tests have a modelled link, since the simulated sockets take 256 KB before they block. At two fifths of the needed rate, early versions of the third and fourth fix raised the answered fetches of 16 rounds
 from 110 and 137 to 146 and 164, with seeds 1 and 2. One round of each run still had none.
 
 **Cost.** On a full link, a client whose first gateway fails gets no reply in that round, and one that has missed a version of its mailbox waits up to 4 rounds for it. A gateway keeps the
@@ -97,6 +98,10 @@ These runs look for their loops on virtual time, with 60 servers, 48 mailboxes a
 
 Neither shows a loop, so no test is expected to fail. `mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers` and `mail_is_read_after_a_crash_of_30_percent_of_60_busy_servers`
 repeat the faults with slow processors. They lack the full dropbox, the newcomers and the backlog of the runs with 500 servers, so both bugs stay open until those are repeated.
+
+A later model ran the lab's `mass-loss` on virtual time with 40 servers and 300 clients at saturated load, without stored rows or limits on links (seed 1, 8 CPU minutes). Every promise held, and
+the slowest of 136 recipients read new mail after 5 rounds. With 20 servers and 36 saturated clients on links of 5 Mbit/s, or on slow processors, every round from the crash on answered all
+scheduled polls. None shows a loop. With 500 servers, 8 of 2,269 recipients were late, so a run of this size would rarely have one even with the same cause.
 
 ## What remains of H280
 

@@ -21,7 +21,8 @@ first. No stored format changes, and the application verifies the assembled snap
 | A peer replaces its snapshot meanwhile. | It sends its new digests, and the common chunks are kept. |
 
 **Tests.** `snapshot_from_peers_with_full_links_takes_at_most_four_times_its_transfer` fails with whole snapshots. Its padding is now pseudorandom, because equal chunks are downloaded only once.
-`download.rs` has the faults.
+`download.rs` has the faults. Another model reviewed the change, and found that a peer could cause a new request for its digests in every round trip, which is now paced.
+On real processes, the case with 3.8 MB caught up in 4.2 rounds. A copy of it with 9 MB failed in its set-up on a saturated machine, so that size has not been measured again.
 
 **Cost.** A peer that has been asked keeps its snapshot in memory until it stores the next. The digests add 0.2% per peer, and the last chunks can arrive twice. The precommits of the blocks since
 the latest certified epoch differ among servers, and still come from one peer. A server that has lost its membership also joins through one, but outside the pacer's priorities.
