@@ -2,19 +2,14 @@
 
 Models that tested the fixes after 0.2.0 had no time for these. They come from reading the code, unless a run is mentioned.
 
-- With declared uplinks of 5 Mbit/s and rounds of 2 s, no round committed for over 100 rounds (one run, on a build that kept to the declared rate).
-  The simulation does not show it.
 - After repeated restores, one pair's messages took 130 rounds (one run, on a build that announced restores).
 - With shaped uplinks of 12 Mbit/s and rounds of 2 s, reading took up to 38 rounds after the last change to slow shuffles, and 24 before (three runs).
   The simulation does not show it.
-- With two clocks 0.3 rounds ahead, reading took up to 8.4 rounds, against 3.5 with two servers killed (one run).
 - Joins raise t whatever the client capacity. By calculation, a server then deals up to 512 MiB per round instead of 256 (65,536 mailboxes,
   14 servers that grow to 16), or 1,408 MiB (8 that grow to 11). Refusing the join would end growth for good, since the capacity cannot fall.
-- A leader on 1 Mbit/s stalled one shuffle for 3 rounds (one run).
 - A network whose polls take over a quarter of a round without load keeps the whole pause of 4 rounds after an overload.
 - One sample of the monitor showed three servers without a fault as `repairing` (one run).
 - Before the ledger converts itself, the monitor says that 0 servers are live although upgraded ones answer (seen in a run).
-- Nothing committed for 8 rounds, some time after orders for epochs of 3 rounds and a higher capacity (one run on saturated processors; the same seed passed on idle ones).
 - For a few rounds after a direct upgrade, 0.1.0 still starts in a server's directory. When all servers did that unsupported downgrade, nothing committed after
   the next upgrade for the 30 observed rounds (two runs).
 - Overflows together with blocks, resets, expiry or an upgrade, and interrupted restart submissions, have not been tried on real processes.
@@ -70,6 +65,17 @@ A model settled these with directed tests in virtual time.
 | An owner that is restored from 0.4.0 tells no later member of its removal. | Real, and fixed: [W702](bugs/S608-untagged-lists.md). |
 | On a saturated machine, a member that was absent for 2,896 rounds showed none of 20 announcements. | Not reproduced with 70% of the fetches failing (`announcements_of_a_long_absence_are_read_although_most_fetches_fail`). |
 | On a saturated machine, two members had not read the text of a removed writer. | Not reproduced (`members_whose_polls_fail_until_after_the_removal_of_a_writer_read_its_delivered_text`). |
+
+## Settled leads on rounds
+
+A model settled these, on virtual time.
+
+| lead | finding |
+|---|---|
+| With declared uplinks of 5 Mbit/s and rounds of 2 s, nothing committed. | That build kept to the declared rate. Servers now exceed it (`servers_that_declare_too_little_exceed_it_and_deliver_sooner`). The run was not repeated. |
+| Two clocks 0.3 rounds ahead delayed reading. | Already fixed (`every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`). |
+| A leader on 1 Mbit/s stalled a shuffle for 3 rounds. | Such a leader cost one commit, and the next round had another (`server_whose_link_is_far_below_its_declared_rate_costs_at_most_one_commit_in_a_row`). |
+| Nothing committed for 8 rounds after orders for short epochs and a higher capacity. | Not reproduced on half-used processors (`orders_for_short_epochs_and_a_higher_capacity_stall_no_busy_servers`). |
 
 ## Settled leads on restarts
 
