@@ -133,7 +133,8 @@ impl Transaction<'_> {
     pub fn set_blocked(&mut self, contact: &Contact, is_blocked: bool) -> Result<()> {
         let key = (contact.id.0.into(), 0, 0);
         // A follower can pass the unlisted messages while the disk is too full to record that.
-        let first_index = self.get(FIRST_HIDDEN_INDICES, key)?.unwrap_or(u64::MAX).min(self.get_listed_end_index()?);
+        let first_index =
+            self.get(FIRST_HIDDEN_INDICES, key)?.unwrap_or(u64::MAX).min(self.get_listed_end_index(Some(contact.id))?);
         if is_blocked && first_index < self.get_single(COUNTERS)?.next_inbox_index {
             self.insert(FIRST_HIDDEN_INDICES, key, &first_index)?;
         }

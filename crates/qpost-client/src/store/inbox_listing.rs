@@ -50,13 +50,6 @@ pub struct InboxListing {
     pub(super) hidden_messages: Vec<(ClientId, u64)>,
 }
 
-impl InboxFilter {
-    /// Returns whether it selects every message from `start_index` on.
-    pub(super) fn selects_all(&self) -> bool {
-        self.from.is_empty() && !self.is_unread && self.limit.is_none()
-    }
-}
-
 impl<Raw: Readable> Records<Raw> {
     /// Adds the fields of other tables to `record`.
     pub(super) fn load_inbox_message(&self, record: InboxRecord) -> Result<InboxMessage> {

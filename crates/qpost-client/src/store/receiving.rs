@@ -27,6 +27,8 @@ use crate::{Event, InboxFilter, InboxMessage};
 
 /// The inbox index before which a follower has passed every message. The messages of release 0.2.0 count as listed.
 const LISTED_END_INDEX: Table<u64> = Table::new(102);
+/// By peer: the same for a follower that selects senders.
+const SENDER_END_INDICES: Table<u64> = Table::with_version(252, 1);
 /// Present from a restore or the replacement of a store until the next message arrives. A follower can have any index of an
 /// earlier store, so the indices continue from the Unix time in milliseconds. Only a client that is online has corrected its clock.
 pub(super) const PENDING_INDEX_RAISE: Table<()> = Table::new(132);
@@ -54,7 +56,7 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns whether [`Transaction::record_inbox_listing`] would store nothing for the `listing` of `filter`.
     pub fn is_listing_recorded(&self, filter: &InboxFilter, listing: &InboxListing) -> Result<bool> {
-        Ok(self.get_passed_end_index(filter, &listing.messages)? <= self.get_listed_end_index()?
+        Ok(self.find_new_end_indices(filter, &listing.messages)?.is_empty()
             && self.find_passed_indices(filter, listing)?.is_empty())
     }
 
@@ -78,24 +80,37 @@ impl<Raw: Readable> Records<Raw> {
         Ok(count)
     }
 
-    pub(super) fn get_listed_end_index(&self) -> Result<u64> {
-        Ok(self.get(LISTED_END_INDEX, SINGLE_KEY)?.unwrap_or(u64::MAX))
+    /// Returns the index before which a follower has passed every message of `peer`, or with `None` of everybody.
+    pub(super) fn get_listed_end_index(&self, peer: Option<ClientId>) -> Result<u64> {
+        let peer_index = peer.map(|peer| self.get(SENDER_END_INDICES, (peer.0.into(), 0, 0))).transpose()?.flatten();
+        Ok(self.get(LISTED_END_INDEX, SINGLE_KEY)?.unwrap_or(u64::MAX).max(peer_index.unwrap_or(0)))
     }
 
-    /// Returns the index before which the caller of `filter` has passed every message, once it has got `messages`.
-    fn get_passed_end_index(&self, filter: &InboxFilter, messages: &[InboxMessage]) -> Result<u64> {
-        let last = messages.last().filter(|_| filter.selects_all());
-        let end_index = last.map_or(filter.start_index, |message| message.index + 1);
-        Ok(end_index.min(self.get_single(COUNTERS)?.next_inbox_index))
+    /// Returns each value of [`Self::get_listed_end_index`] that rises once the caller of `filter` has got `messages`.
+    fn find_new_end_indices(
+        &self,
+        filter: &InboxFilter,
+        messages: &[InboxMessage],
+    ) -> Result<BTreeMap<Option<ClientId>, u64>> {
+        let (has_all_senders, mut indices) = (filter.from.is_empty(), BTreeMap::new());
+        if has_all_senders {
+            indices.insert(None, filter.start_index.min(self.get_single(COUNTERS)?.next_inbox_index));
+        }
+        // A limit can omit messages that nobody has got.
+        let messages = messages.iter().filter(|_| filter.limit.is_none());
+        indices.extend(messages.map(|message| ((!has_all_senders).then_some(message.from_id), message.index + 1)));
+        let find_rise = |(peer, index)| Ok((index > self.get_listed_end_index(peer)?).then_some((peer, index)));
+        indices.into_iter().filter_map(|entry| find_rise(entry).transpose()).collect()
     }
 
     /// Returns by peer the first hidden index that `listing` passes, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
     /// index 0 need not be a follower's, so it counts only for the messages that were never listed.
     fn find_passed_indices(&self, filter: &InboxFilter, listing: &InboxListing) -> Result<BTreeMap<ClientId, u64>> {
-        let start_index = if filter.start_index == 0 { self.get_listed_end_index()? } else { filter.start_index };
         let mut indices = BTreeMap::new();
-        for &(peer, index) in listing.hidden_messages.iter().take_while(|&&(_, index)| index >= start_index) {
-            if self.get(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0))?.is_none_or(|first| index < first) {
+        for &(peer, index) in &listing.hidden_messages {
+            if (filter.start_index > 0 || index >= self.get_listed_end_index(Some(peer))?)
+                && self.get(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0))?.is_none_or(|first| index < first)
+            {
                 indices.insert(peer, index);
             }
         }
@@ -110,9 +125,11 @@ impl Transaction<'_> {
         for (peer, index) in self.find_passed_indices(filter, &listing)? {
             self.insert(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0), &index)?;
         }
-        let end_index = self.get_passed_end_index(filter, &listing.messages)?;
-        if end_index > self.get_listed_end_index()? {
-            self.insert(LISTED_END_INDEX, SINGLE_KEY, &end_index)?;
+        for (peer, index) in self.find_new_end_indices(filter, &listing.messages)? {
+            match peer {
+                Some(peer) => self.insert(SENDER_END_INDICES, (peer.0.into(), 0, 0), &index)?,
+                None => self.insert(LISTED_END_INDEX, SINGLE_KEY, &index)?,
+            }
         }
         Ok(listing.messages)
     }

@@ -173,3 +173,30 @@ fn follower_of_one_sender_makes_no_other_follower_repeat_a_message() {
     alice.update(|records| records.set_blocked(&bob.contact, false));
     assert_eq!(poll_followers(), ["", ""], "W795");
 }
+
+#[test]
+fn block_before_the_next_poll_of_the_only_follower_repeats_no_message() {
+    for mut filter in list_follower_filters() {
+        let [alice, bob] = [0, 1].map(Party::create);
+        alice.receive_cell(&bob, &bob.send_message(&alice, "a", 0), None);
+        assert_eq!(poll_texts(&alice, &mut filter), "a");
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        assert_eq!(poll_texts(&alice, &mut filter), "", "W795");
+    }
+}
+
+#[test]
+fn new_follower_gets_a_hidden_message_that_only_the_follower_of_another_sender_has_passed() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    for (round, sender, text) in [(0, &bob, "a"), (1, &carol, "b")] {
+        alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+    }
+    let [mut first, mut second] =
+        ["client2", ""].map(|from| InboxFilter { from: from.into(), ..InboxFilter::default() });
+    assert_eq!([(); 2].map(|()| poll_texts(&alice, &mut first)), ["b", ""]);
+    alice.update(|records| records.set_blocked(&bob.contact, true));
+    assert_eq!(poll_texts(&alice, &mut second), "b");
+    alice.update(|records| records.set_blocked(&bob.contact, false));
+    assert_eq!(poll_texts(&alice, &mut second), "a", "L796");
+}
