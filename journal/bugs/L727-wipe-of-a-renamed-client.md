@@ -8,6 +8,9 @@
 
 **Fix.** It keeps a handle of its directory, and touches nothing if the path leads to another. `client wipe` tells it that the command reports the result.
 
-**Test.** `wipe_of_a_renamed_client_succeeds_and_spares_another_at_its_earlier_path`.
+A model that tested this fix saw the running client overwrite the other's `requests.state`, which then did not start (H737). Each access of its disk now makes
+the same check.
+
+**Tests.** `wipe_of_a_renamed_client_succeeds_and_spares_another_at_its_earlier_path`, `renamed_client_writes_no_file_of_another_at_its_earlier_path`.
 
 **Cost.** None.

@@ -29,6 +29,7 @@ Another model reviewed each correction.
 | 340729 | A move causes a resend. |
 | 800371 | A deletion gives an unsaved successor a new header, and its two resends count from that. |
 | 800394 | The last probes wait for the 16 rounds between two session requests, if the check before them has caused one. |
+| 803344, 804201 | A text waits behind the released duplicate of a shown one, while that waits for its own predecessor. |
 | 231014, 331417 | A moved client's cell from before a hold or a release can arrive out of order, without a gap. That was a bug, [W720](W720-release-before-an-overtaking-text.md), and is no longer accepted. |
 
 ## Limits that were written after 0.4.0

@@ -25,6 +25,7 @@ use tokio::sync::{oneshot, watch};
 use crate::api::create_router;
 use crate::erasure::{DaemonControl, ExitRequest};
 use crate::error::{DaemonError, Result};
+use crate::guarded_disk::GuardedDisk;
 use crate::http::serve_connections;
 use crate::lease::{LeasedIdentity, RELEASE_TIMEOUT};
 use crate::lock::DeviceLock;
@@ -95,6 +96,8 @@ pub async fn run_daemon(
     let lock = DeviceLock::new(directory, environment.clock.clone(), Identity::is_encrypted(&environment)?);
     let _daemon_lock = acquire_daemon_lock(directory).await?;
     let daemon_directory = Arc::new(DaemonDirectory::open(directory)?);
+    let disk = Arc::new(GuardedDisk { disk: environment.disk, directory: daemon_directory.clone() });
+    let environment = Environment { disk, ..environment };
     // The client can be locked while it waits below. Whoever then replaced the epoch would choose its key holders.
     let read_file = |&name| Some((name, environment.disk.read_file(name).ok()?));
     let downloaded_files = Vec::from_iter(DOWNLOADED_FILES.iter().filter_map(read_file));

@@ -11,6 +11,7 @@ mod error;
 mod files;
 mod groups;
 mod guard;
+mod guarded_disk;
 mod http;
 mod lease;
 mod lock;

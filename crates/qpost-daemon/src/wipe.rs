@@ -180,6 +180,17 @@ impl DaemonDirectory {
         Ok(Self { path: path.to_owned(), handle: Handle::from_path(path).map_err(|error| add_path(error, path))? })
     }
 
+    /// Fails if the path leads to another directory. The caller's own access reports a path that leads to none.
+    pub(crate) fn refuse_other_directory(&self) -> io::Result<()> {
+        match Handle::from_path(&self.path) {
+            Ok(handle) if handle != self.handle => Err(io::Error::other(format!(
+                "{} is no longer this client's directory, because that was moved or unmounted",
+                self.path.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the path if it still leads to the daemon's files. Otherwise their absence proves no erasure.
     pub(crate) fn verify_path(&self) -> io::Result<&Path> {
         let has_files = self.path.join(IDENTITY_FILE).symlink_metadata().is_ok()

@@ -30,7 +30,11 @@ pub fn set_blocked(
                 Some(error) => failures.push(format!("message {} stays held ({error})", result.id)),
             }
         }
-        ensure!(failures.is_empty(), "the contact stays blocked, and {}", failures.join(", "));
+        ensure!(
+            failures.is_empty(),
+            "the contact stays blocked, and {}; --unblock alone sends those",
+            failures.join(", ")
+        );
     } else if is_blocked && !held_ids.is_empty() {
         print_remark(format!(
             "The block holds the messages {held_ids:?}. --unblock sends them, unless it has --cancel-held."

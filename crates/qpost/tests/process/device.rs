@@ -297,6 +297,27 @@ fn wipe_of_a_renamed_client_succeeds_and_spares_another_at_its_earlier_path() {
     }
 }
 
+#[test]
+fn renamed_client_writes_no_file_of_another_at_its_earlier_path() {
+    let (_lock, directory) = (lock_network(), NetworkDirectory(tempfile::tempdir().unwrap()));
+    let (root, other_directory) = (directory.0.path(), create_stopped_client());
+    run_qpost(root, "localnet up --dir net --servers 10 --clients 2 --round-seconds 1");
+    run_qpost(root, "localnet stop --dir net --client client0");
+    fs::rename(root.join("net/clients/client0"), root.join("client")).unwrap();
+    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    run_qpost(root, "send --dir client client1 text --wait delivered --timeout 60");
+    let read_files = |path: &Path| {
+        Vec::from_iter(list_names(path).into_iter().map(|name| (fs::read(path.join(&name)).unwrap(), name)))
+    };
+    let expected_files = read_files(&other_directory.path().join("client"));
+    fs::rename(root.join("client"), root.join("renamed")).unwrap();
+    fs::rename(other_directory.path().join("client"), root.join("client")).unwrap();
+    // The renamed client has a round meanwhile.
+    run_qpost(root, "send --dir net/clients/client1 client1 text --wait read --timeout 60");
+    assert!(read_files(&root.join("client")) == expected_files, "H737: a file of the other client has changed");
+}
+
 /// Only the third backup of a running client gets a second snapshot.
 #[test]
 fn backup_creates_no_second_file_that_a_kill_could_leave() {

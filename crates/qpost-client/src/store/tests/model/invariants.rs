@@ -8,6 +8,7 @@ use qpost_protocol::Round;
 use super::scenario::Profile;
 use super::simulation::Simulation;
 use crate::Event;
+use crate::store::{HISTORY, Transaction};
 
 /// The rounds that a recipient adds to the retention periods for which it withholds a text.
 const EXTRA_WAIT_ROUNDS: u64 = 16;
@@ -332,11 +333,21 @@ impl Simulation<'_> {
     }
 
     /// Checks the texts that `side` withholds after it has read all rows.
-    pub fn check_withheld_texts(&self, side: usize) {
+    pub fn check_withheld_texts(&self, records: &Transaction, side: usize) {
         let log = &self.logs[side];
+        // The released duplicate of a shown text waits for its own predecessor, and so passes the gap on.
+        let is_waiting_duplicate = |&index: &usize| {
+            let rank = self.texts[index].rank;
+            let &(_, id) = self.ranks.iter().find(|&(_, &other)| other == rank).unwrap().0;
+            log.shown.iter().any(|shown| shown.index == index && shown.ranks[0] < rank)
+                && records.get(HISTORY, (self.get_peer_id(side).0.into(), id.0, 0)).unwrap().is_none()
+        };
         for (index, completion_round) in self.iter_withheld(side) {
             let rank = self.texts[index].rank;
-            let previous = self.iter_uncancelled(1 - side, 0..rank).max_by_key(|&previous| self.texts[previous].rank);
+            let previous = self
+                .iter_uncancelled(1 - side, 0..rank)
+                .filter(|index| !is_waiting_duplicate(index))
+                .max_by_key(|&previous| self.texts[previous].rank);
             let has_gap =
                 previous.is_some_and(|previous| !log.is_shown(previous)) || self.has_retracted_header(side, index);
             let cells = log.read_rows.iter().map(|&row| self.network.get_cell(row));

@@ -158,6 +158,13 @@ fn probes_follow_the_interval_after_a_late_session_request() {
 }
 
 #[test]
+fn text_waits_behind_a_released_duplicate_whose_predecessor_is_missing() {
+    for scenario in [Scenario::generate_with_moves(803_344), Scenario::generate_with_frequent_restores(804_201)] {
+        assert_eq!(find_violation(&scenario, None), None, "seed {}", scenario.seed);
+    }
+}
+
+#[test]
 fn absent_recipient_of_long_files_violates_no_invariant() {
     assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }

@@ -490,7 +490,7 @@ impl<'a> Simulation<'a> {
         self.check_events(side, take(&mut records.events), false);
         self.check_skipped_texts(side, &old_messages, &self.list_progress(records, side)?);
         if lowest_row.is_none() {
-            self.check_withheld_texts(side);
+            self.check_withheld_texts(records, side);
         }
         self.check_transfers(records, side)
     }
