@@ -19,6 +19,9 @@ The search for own cells now covers deleted texts.
 `deleted_text_is_certainly_rejected_only_if_its_lines_have_not_expired`, `accepted_text_that_has_disappeared_does_not_return_at_the_removal_of_its_writer`,
 `backup_has_no_copy_of_a_group_text_that_has_disappeared_and_a_departure_erases_it`. The finder left no script.
 
+**Review.** Another model checked these keys, and advised keeping them. It found that a text which the members had read before a restart could return, so a resent one is now uncertain
+(`deleted_text_that_was_resent_after_a_restart_is_not_certainly_rejected`), and that the documents omitted what else opens a copy.
+
 **Cost.** A snapshot has 53 further bytes. Each disappearance rewrites the stored groups. An exclusion also opens the accepted texts that have disappeared since the writer was online in the 8 rounds before it.
 A backup has the key of its own round, and so opens the later copies on a seized device. A restored owner can release the key of an exclusion again.
 

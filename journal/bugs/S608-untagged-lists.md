@@ -10,6 +10,8 @@ the reports, so a user who confirms blindly keeps no removed member. Adding that
 
 A reviewing model found that the user could not reject a report, that a confirmation applied reports which it had never shown, and that a member could repeat the stop. Removing the reporter now drops its reports.
 A confirmation first refuses and states its causes, and each member's report is decided once (`removal_of_its_sender_rejects_a_report_without_a_tag`, `confirmation_decides_only_stated_reports_and_their_sender_gets_no_further_one`).
+A second review found that a member could withdraw and repeat its report, that a block kept it, and that a forged role made the owner write to a blocked client. Each member now has one such list and one such setting, a block drops them, and
+their roles are ignored (`sender_cannot_withdraw_a_report_without_a_tag_to_repeat_it_and_its_block_drops_that`). The report of a member that leaves or is revoked stays, because it can be true.
 
 **Tests.** `member_cannot_remove_another_after_a_restore_from_release_0_4_0` failed before. `owner_from_a_backup_of_release_0_4_0_accepts_a_list_without_a_tag_once_its_user_has_confirmed_that`
 replaces the test of the automatic removal. `late_list_without_a_tag_stops_all_writers_until_the_user_has_added_its_removed_member_again`.

@@ -47,8 +47,8 @@ The last two corrections were wider than their reasons, and have since changed w
 | The modelled client applies a reinstatement to its first snapshot. | The store does that too (seed 302183). |
 | The user confirms again when the owner asks, and a closing holds the owner's texts once the replies have timed out. | The owner no longer [continues by itself](L531-restored-owner-undoes-a-removal.md) (seed 307031). |
 | From the expiry of a writer's unread text until a later one is shown, the modelled reader has the real timeout for a predecessor. | It had none, and so withheld a text for good (seed 316375). |
-| A resend after a restart that follows the reader's own removal is excused also if its writer is gone by the time it is read. | The exemption had that reason, but took a present writer as its sign (seed 342300). It still needs the notice of loss. |
-| While no text has been sent, the owner does not close the group, and in round 230 each client writes one. | Every seed must send a text. In seed 312621, the owner is absent or restored throughout. |
+| The resend of a lost row that follows the reader's own removal is excused also if its writer is gone by the time it is read. | The exemption had that reason, but took a present writer as its sign (seed 342300). It still needs the notice of loss. |
+| If no text has been sent by round 230, each client writes one. | Every seed must send a text. In seed 312621, the owner is absent or restored throughout. |
 | `AllMembersReply` is new. | Nothing checked the wait for the replies. |
 
 New seeds then showed [S701](S701-invitation-of-a-backup.md), [S703](S703-snapshot-of-a-backup.md), [L704](L704-closing-hides-the-writers.md), [L711](L711-masked-confirmation.md),
@@ -68,3 +68,6 @@ The model has no revoked owner, no client with several mailboxes, no release of 
 | The lab needs no reader for a held text | Holding is ordered. Any restore of the owner excused it, and now only one with a later list, or the writer's own. `hold_excuses_only_a_text_that_no_key_fits` plants four holds without a cause. |
 | The lab accepted a client from after the owner's backup for the rest of the run | Only until a list has it again. `member_from_after_the_backup_of_a_restored_owner_reads_nothing_after_its_removal` plants a read. The old checker accepted every reader after a restore. |
 | The browser test waited for the owner to read a departure | That hid [W571](W571-text-held-after-a-return.md), and is removed. |
+
+A second review, by another model, found three of the remaining changes looser than before, and they stay for the reasons above: that resend, the timeout after an expiry, and the hold at a closing.
+Each applies only to the texts with that cause, and the first two still need the notice of loss or a gap. It had a fourth undone, which skipped the closing while no text was sent.

@@ -211,7 +211,10 @@ impl Group {
             let is_assumed = |epoch: &GroupEpoch| {
                 self.writer.assumed_exclusion.as_ref().is_some_and(|other| other.number == epoch.number)
             };
-            let is_certain = exclusion.is_some_and(|epoch| !is_assumed(epoch) && self.follows_exclusion(&text, epoch));
+            // The members can have read a cell that a restart has lost.
+            let may_be_read = text.is_resent && self.row_writers.get_lineage() > 0;
+            let is_certain = !may_be_read
+                && exclusion.is_some_and(|epoch| !is_assumed(epoch) && self.follows_exclusion(&text, epoch));
             RejectedText { id: text.id, last_round: *text.rounds.end(), is_certain }
         };
         texts.filter(|text| self.must_hold_text(text, 0)).map(create_result).collect()

@@ -37,8 +37,9 @@ pub(super) struct Reports {
     untagged_lists: BTreeMap<ClientId, MemberList>,
     /// The latest setting without a tag, its sender, and the owner's setting at its arrival.
     untagged_setting: Option<(ClientId, TimerSetting, TimerSetting)>,
-    /// The members whose untagged reports the user has decided. They get no further one.
-    decided_ids: BTreeSet<ClientId>,
+    /// The members that have had their one untagged list for the user, and those that have had their one untagged setting.
+    list_sender_ids: BTreeSet<ClientId>,
+    setting_sender_ids: BTreeSet<ClientId>,
     /// The causes that the latest refused confirmation has stated.
     stated_causes: Vec<ConfirmationCause>,
 }
@@ -66,13 +67,11 @@ pub enum ConfirmationCause {
 }
 
 impl Group {
-    /// Returns the owner's state if that is from release 0.4.0, and `sender` is a member whose report is not decided.
+    /// Returns the owner's state if that is from release 0.4.0, and `sender` is a member.
     fn find_untagged_ownership(&self, sender: ClientId) -> Option<&Ownership> {
         let is_listed = |members: &[Member]| members.iter().any(|member| member.id == sender);
-        let is_undecided = |owner: &Ownership| !owner.reports.decided_ids.contains(&sender);
-        let is_member = is_listed(&self.members)
-            && is_listed(&self.list_members())
-            && self.ownership.as_ref().is_some_and(is_undecided);
+
+        let is_member = is_listed(&self.members) && is_listed(&self.list_members());
         self.ownership.as_ref().filter(|owner| is_member && owner.first_tagged_epoch > 0)
     }
 
@@ -82,11 +81,19 @@ impl Group {
         if ownership.list_key.as_ref().is_some_and(|key| list.is_authentic(key, self.id)) {
             self.handle_late_list(list, sender);
         } else if self.find_untagged_ownership(sender).is_some_and(|owner| list.epoch < owner.first_tagged_epoch) {
-            // A forged addition must not cancel the removal in another list.
-            let members = list.members.iter().map(|&member| Member { first_epoch: 0, ..member }).collect();
+            // A forged addition must not cancel the removal in another list, nor a forged role end a block.
+            let members =
+                list.members.iter().map(|&member| Member { first_epoch: 0, is_writer: false, ..member }).collect();
             let list = MemberList { members, ..list.clone() };
-            self.ownership.iter_mut().for_each(|owner| _ = owner.reports.untagged_lists.insert(sender, list.clone()));
-            self.review_reports();
+            if self.list_reported_changes(sender, &list).is_empty() {
+                return self.handle_late_list(&list, sender);
+            }
+            if let Some(Ownership { reports, .. }) = &mut self.ownership
+                && reports.list_sender_ids.insert(sender)
+            {
+                reports.untagged_lists.insert(sender, list);
+                self.review_reports();
+            }
         }
     }
 
@@ -101,7 +108,10 @@ impl Group {
         if list_key.as_ref().is_some_and(|key| tagged.is_authentic(key, self.id)) {
             reports.setting = Some(setting);
             reports.untagged_setting.take_if(|(_, other, _)| other.merge_setting(setting) == setting);
-        } else if accepts_untagged && reports.untagged_setting.is_none_or(|(_, other, _)| is_later(other)) {
+        } else if accepts_untagged
+            && reports.untagged_setting.is_none_or(|(_, other, _)| is_later(other))
+            && reports.setting_sender_ids.insert(sender)
+        {
             reports.untagged_setting = Some((sender, setting.clamp_fields(), own_setting));
             self.review_reports();
         }
@@ -163,6 +173,12 @@ impl Group {
         }
     }
 
+    /// Removes the client `id`, because the user has blocked it, and drops its untagged reports.
+    pub fn handle_blocked_client(&mut self, id: ClientId) {
+        self.handle_unreachable_client(id);
+        self.ownership.iter_mut().for_each(|ownership| ownership.reports.reject_sender(id));
+    }
+
     /// Counts a further round of the wait for the replies. The epochs last `epoch_rounds`.
     pub(super) fn count_reply_round(&mut self, epoch_rounds: u64) {
         let timeout_rounds = count_reply_rounds(self.members.len(), epoch_rounds);
@@ -215,9 +231,14 @@ impl Group {
         };
         let changes =
             reports.untagged_lists.iter().flat_map(|(&sender, list)| self.list_reported_changes(sender, list));
-        let lifetime = reports.untagged_setting.map(|(sender, TimerSetting { lifetime_seconds, .. }, _)| {
-            ConfirmationCause::ReportedLifetime { sender, lifetime_seconds }
-        });
+        // A further reply can have a later one.
+        let has_all_replies = *reply_wait == ReplyWait::TimedOut || self.list_awaited_ids().is_empty();
+        let lifetime = reports.untagged_setting.filter(|_| has_all_replies).map(
+            |(sender, TimerSetting { lifetime_seconds, .. }, _)| ConfirmationCause::ReportedLifetime {
+                sender,
+                lifetime_seconds,
+            },
+        );
         let missing_ids = if *reply_wait == ReplyWait::TimedOut { self.list_awaited_ids() } else { Vec::new() };
         changes.chain(lifetime).chain(missing_ids.into_iter().map(ConfirmationCause::MissingReply)).collect()
     }
@@ -232,8 +253,9 @@ impl Group {
             return Err(ChangeError::UnstatedCauses);
         }
         reports.stated_causes.clear();
-        reports.decided_ids.extend(reports.untagged_setting.take().map(|(sender, ..)| sender));
-        reports.decided_ids.extend(reports.untagged_lists.keys());
+        if causes.iter().any(|cause| matches!(cause, ConfirmationCause::ReportedLifetime { .. })) {
+            reports.untagged_setting = None;
+        }
         if *reply_wait == ReplyWait::TimedOut {
             *reply_wait = ReplyWait::Skipped;
         }

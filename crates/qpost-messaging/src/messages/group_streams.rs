@@ -29,6 +29,8 @@ pub(crate) struct GroupText {
     pub is_delivered: bool,
     /// Whether it is queued only to repeat saved cells, which can have been delivered in any row.
     pub is_repeated: bool,
+    /// Whether its header has left before all of its present submissions.
+    pub is_resent: bool,
     /// Its delivered parts are in earlier rows.
     pub row_count: u64,
     /// Its parts were submitted in these.
@@ -86,6 +88,8 @@ impl Outgoing {
             let repeated_rounds = message.lost_parts.iter().map(|(submission, _)| submission.round);
             let rounds = Vec::from_iter(message.iter_rounds().chain(repeated_rounds.filter(|_| is_repeated)));
             let rounds = rounds.iter().copied().min().unwrap_or(0)..=rounds.iter().copied().fold(0, Round::max);
+            let is_resent =
+                matches!(&message.header, HeaderState::Sent(header) if header.first_round < *rounds.start());
             GroupText {
                 id,
                 outbox_id,
@@ -94,6 +98,7 @@ impl Outgoing {
                 is_queued,
                 is_delivered,
                 is_repeated,
+                is_resent,
                 row_count,
                 rounds,
             }

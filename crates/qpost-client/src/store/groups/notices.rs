@@ -159,7 +159,7 @@ impl Transaction<'_> {
     /// Removes the contact `id` from this client's groups if the user has blocked it, and otherwise resumes its snapshots.
     pub(in crate::store) fn apply_block_to_groups(&mut self, id: ClientId, is_blocked: bool) -> Result<()> {
         self.handle_group_event(|group| match is_blocked {
-            true => group.handle_unreachable_client(id),
+            true => group.handle_blocked_client(id),
             false => group.set_delivery_suspended(id, false),
         })
     }

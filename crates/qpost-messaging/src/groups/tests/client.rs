@@ -61,7 +61,7 @@ pub struct Client {
     pub inbox: Vec<ShownText>,
     /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
     pub rejected_indices: BTreeSet<usize>,
-    /// The texts that it has rejected because of its own removal, or although their writer is present.
+    /// The texts that it has rejected as a resend of a lost row after its own removal, or although their writer is present.
     pub excluded_indices: BTreeSet<usize>,
     /// The round of each notice of loss.
     pub loss_rounds: Vec<Round>,
@@ -415,7 +415,8 @@ impl Client {
                     epochs.skip_while(|epoch| epoch.key.as_ref().map(Secret::expose_bytes) != Some(key));
                 let follows_own_removal = later_epochs
                     .find(|epoch| !epoch.writers.contains(&writer))
-                    .is_some_and(|epoch| epoch.writers.is_empty());
+                    .is_some_and(|epoch| epoch.writers.is_empty())
+                    && texts.iter().all(|index| network.lost_texts.contains(index));
                 has_loss |= matches!(cell, Some(OpenedCell::Rejected { is_lost: true }));
                 if matches!(cell, Some(OpenedCell::Rejected { .. }))
                     && (follows_own_removal || group.list_writers().contains(&writer))

@@ -53,6 +53,8 @@ pub struct Network {
     pub pending: Vec<(SubmissionId, Cell)>,
     /// The dropbox after each restart.
     pub rollbacks: Vec<DropboxSize>,
+    /// The texts with a part in a row that a restart has lost.
+    pub lost_texts: BTreeSet<usize>,
     pub revoked_ids: ClientSet,
     /// The target of each order that has reinstated a client.
     pub reinstated_ids: Vec<ClientId>,
@@ -339,6 +341,11 @@ impl Model {
         network.commits.truncate(network.commits.len().saturating_sub(count));
         let lost = network.rows.split_off(network.commits.last().map_or(0, |commit| commit.rows.end as usize));
         network.pending.clear();
+        for (_, cell) in &lost {
+            if let Cell::Group { texts, .. } = cell {
+                network.lost_texts.extend(texts);
+            }
+        }
         network.rollbacks.push(DropboxSize { lineage: network.rollbacks.len() as u64 + 1, ..network.get_size() });
         network.row_writers.start_lineage(network.rollbacks.len() as u64, network.rows.len() as u64);
         // The changes are incomplete again until the owner has seen the restart, for each writer that has not read them.
@@ -455,7 +462,7 @@ impl Model {
                 let events = [(1, OWNER, 10), (2, id, 24), (20, id, 0), (45, OWNER, 12)];
                 self.scheduled_events.extend(events.map(|(delay, id, kind)| (round + delay, id, kind)));
             }
-            28 if round > 140 && self.texts.iter().any(|text| text.is_sent) => {
+            28 if round > 140 => {
                 self.write_text(OWNER);
                 let is_restored = self.get_owner_group().ownership.as_ref().unwrap().restored_change_count.is_some();
                 if is_restored || self.list_member_ids(OWNER).len() == 1 {

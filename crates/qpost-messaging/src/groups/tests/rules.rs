@@ -840,11 +840,15 @@ fn restored_owner_adopts_only_the_latest_setting_that_it_has_tagged_and_only_aft
 
 #[test]
 fn owner_from_a_backup_of_release_0_4_0_asks_its_user_about_a_setting_without_a_tag() {
-    let (mut owner, _) = confirm_outdated_list(&[]);
+    let (mut owner, mut members) = confirm_outdated_list(&[]);
     owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
     let own_setting = TimerSetting::default();
-    let setting = own_setting.create_successor(Some(60), 1000);
-    owner.handle_reply_setting(MEMBER, TaggedSetting { setting, tag: [0; 16] }, own_setting);
+    let stale_setting = own_setting.create_successor(Some(86_400), 1000);
+    for (index, setting) in [(1, stale_setting), (0, stale_setting.create_successor(Some(60), 2000))] {
+        assert_eq!(owner.list_confirmation_causes(), [], "S825: a reply is missing");
+        deliver_reply(&mut members[index], &mut owner);
+        owner.handle_reply_setting(members[index].own_id, TaggedSetting { setting, tag: [0; 16] }, own_setting);
+    }
     assert_eq!(owner.poll_recovered_setting(own_setting), None);
     let cause = ConfirmationCause::ReportedLifetime { sender: MEMBER, lifetime_seconds: Some(60) };
     assert_eq!(owner.list_confirmation_causes(), [cause], "S629");
@@ -1123,13 +1127,13 @@ fn removal_of_its_sender_rejects_a_report_without_a_tag() {
 fn confirmation_decides_only_stated_reports_and_their_sender_gets_no_further_one() {
     let (mut owner, mut member) = forge_untagged_list();
     assert_eq!(owner.confirm_members(), Err(ChangeError::UnstatedCauses));
-    for id in [8, 9].map(ClientId) {
-        member.member_lists[0].members.push(Member { id, is_writer: true, first_epoch: 1 });
-        deliver_reply(&mut member, &mut owner);
-        if id == ClientId(8) {
-            confirm_causes(&mut owner);
-        }
-    }
+    let mut list = member.member_lists[0].clone();
+    list.members.push(Member { id: ClientId(8), is_writer: true, first_epoch: 1 });
+    owner.handle_earlier_list(OTHER, &list);
+    confirm_causes(&mut owner);
+    assert!(!owner.is_removed_writer(ClientId(8)), "a forged list ends a block");
+    member.member_lists[0].members.push(Member { id: ClientId(9), is_writer: true, first_epoch: 1 });
+    deliver_reply(&mut member, &mut owner);
     assert_eq!(owner.list_confirmation_causes(), [], "S608");
 }
 
@@ -1311,4 +1315,34 @@ fn member_is_told_of_a_text_that_it_rejects_for_an_exclusion_from_before_a_confi
     let body = seal_cell(&Secret::from_bytes(*get_key(&member, 2)), &secret, id, &create_full_content(rng), rng);
     let cell = member.open_cell(id, &secret.get_public_key(), 110, &body);
     assert!(matches!(cell, Some(OpenedCell::Rejected { is_lost: true })), "L824");
+}
+
+#[test]
+fn sender_cannot_withdraw_a_report_without_a_tag_to_repeat_it_and_its_block_drops_that() {
+    let (mut owner, mut member) = forge_untagged_list();
+    let causes = owner.list_confirmation_causes();
+    member.member_lists[0].members.push(Member { id: OTHER, is_writer: true, first_epoch: 2 });
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!(owner.list_confirmation_causes(), causes, "S608");
+    owner.handle_blocked_client(MEMBER);
+    assert_eq!((list_member_ids(&owner), owner.list_confirmation_causes()), (vec![0, 2], vec![]), "S608");
+}
+
+#[test]
+fn deleted_text_that_was_resent_after_a_restart_is_not_certainly_rejected() {
+    let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(65));
+    let (mut conversation, mut row_writers, rng) =
+        (Conversation::default(), RowWriters::default(), &mut Rng::seed_from_u64(0));
+    send_text(&mut writer, &mut conversation, 1, 29).unwrap();
+    row_writers.start_lineage(1, 25);
+    writer.handle_reading(&Reading { row_writers: &row_writers, ..create_reading(2) }, rng);
+    conversation.outgoing.handle_rollback(25);
+    let (id, submission) = (conversation.outgoing.get_highest_id(), SubmissionId { round: 5, ..SUBMISSION });
+    conversation.outgoing.poll_group_payload(submission, &[(id, seal_text(&writer, id, "text", rng))].into());
+    conversation.handle_outcome(submission, CellOutcome::Delivered { row_count: 50 });
+    conversation.outgoing.detach_message(1);
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
+    let texts = writer.list_rejected_deleted_texts(&conversation.outgoing);
+    assert_eq!(Vec::from_iter(texts.iter().map(|text| text.is_certain)), [false]);
 }
