@@ -71,3 +71,8 @@ The model has no revoked owner, no client with several mailboxes, no release of 
 
 A second review, by another model, found three of the remaining changes looser than before, and they stay for the reasons above: that resend, the timeout after an expiry, and the hold at a closing.
 Each applies only to the texts with that cause, and the first two still need the notice of loss or a gap. It had a fourth undone, which skipped the closing while no text was sent.
+
+A third review found that `AllMembersReply` accepts a reply to an earlier epoch of the same wait, as [S820](S820-expired-confirmation.md) requires. It joins two epochs only if the owner was collecting directly before the reading that started
+the second. A new confirmation ends the collecting before that reading, and so needs new replies.
+
+The seeds 360000 to 369999 passed at their first run, on commit 0842ce9f. Each of seven earlier ranges, some of them incomplete, had one to four failures.

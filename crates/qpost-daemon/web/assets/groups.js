@@ -107,7 +107,11 @@ export function findGroupNotice(group) {
   if (group.obstacle === "unconfirmed_members") {
     const text =
       "This device was restored, and may not know of a removal. Nothing is sent until you check the members.";
-    return { title: "Check the members", text: [text, ...group.confirmation_causes].join(" "), action: "Check members" };
+    return {
+      title: "Check the members",
+      text: [text, ...group.confirmation_causes].join(" "),
+      action: "Check members",
+    };
   }
   return { title: "Stopped", text: "The owner is revoked, replaced or blocked. Somebody must create a new group." };
 }
