@@ -23,4 +23,6 @@ The set-ups of the ledger tests that grow a network at once now run the handover
 
 The test with running servers also passes with only the early block.
 
+A second review noted that newcomers which skip commits and replace each other can renew the wait, if they always join before an honest one and the signers have no spare. That was not run.
+
 **Cost.** Such a join takes two or three further blocks.

@@ -52,6 +52,8 @@ pub struct RestartPlan {
     pub is_reencoding_needed: bool,
     /// The highest lower threshold that keeps more rows, since the former members then join only after the restart.
     pub row_saving_threshold: Option<usize>,
+    /// The former members that have answered, and are no survivors for that reason.
+    pub omitted_count: usize,
 }
 
 /// Returns the maximal ranges in `rows` that more than `max_gap_count` of `gap_lists` cover, in ascending order.
@@ -114,6 +116,18 @@ fn merge_nearest_ranges(ranges: &[Range<u64>], max_count: usize) -> Vec<Range<u6
 }
 
 impl RestartPlan {
+    /// Returns whether this plan keeps all rows and shares that `other` keeps, and further rows.
+    fn keeps_more_than(&self, other: &Self, ledger: &LedgerSummary) -> bool {
+        let is_lost_by_other = |rows: &Range<u64>| {
+            let mut lost = other.voided_rows.iter().chain([&other.discarded_rows]);
+            rows.is_empty() || lost.any(|lost| lost.start <= rows.start && rows.end <= lost.end)
+        };
+        self.count_lost_rows(ledger) < other.count_lost_rows(ledger)
+            && self.voided_rows.iter().chain([&self.discarded_rows]).all(is_lost_by_other)
+            && self.are_mailboxes_reset <= other.are_mailboxes_reset
+            && self.is_sealed_round_voided <= other.is_sealed_round_voided
+    }
+
     /// Returns the number of rows of `ledger` that the restart gives up.
     pub fn count_lost_rows(&self, ledger: &LedgerSummary) -> u64 {
         let latest_row_count =
@@ -150,11 +164,11 @@ impl Survey {
                 self.plan_without(&excluded, &RestartOptions { min_threshold: Some(threshold), ..*options }).ok()?;
             (other.survivors != plan.survivors
                 && other.threshold < plan.threshold
-                && other.count_lost_rows(&self.ledger) < plan.count_lost_rows(&self.ledger))
+                && other.keeps_more_than(&plan, &self.ledger))
             .then_some(other)
         };
         if let Some(other) = plan_among_members(options.min_threshold.unwrap_or(self.ledger.threshold)) {
-            return Ok(other);
+            return Ok(RestartPlan { omitted_count: plan.survivors.len() - other.survivors.len(), ..other });
         }
         let row_saving_threshold = (1..get_threshold(plan.survivors.len())).rev().find_map(plan_among_members);
         Ok(RestartPlan { row_saving_threshold: row_saving_threshold.map(|other| other.threshold), ..plan })
@@ -209,6 +223,7 @@ impl Survey {
             voided_rows,
             is_reencoding_needed: !Code::from_lanes(ledger.code_lanes).is_usable(survivor_count, threshold),
             row_saving_threshold: None,
+            omitted_count: 0,
             survivors,
         })
     }

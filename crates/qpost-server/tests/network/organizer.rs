@@ -411,6 +411,7 @@ fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_pl
     let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
     let (order, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
+    assert_eq!((plan.omitted_count, lower_plan.omitted_count), (0, 20));
     cluster.submit_order(order).unwrap();
     cluster.simulation.heal_partitions();
     cluster.wait_for_status(0, 80, |status| (status.member_count, status.threshold) == (25, 5));

@@ -121,9 +121,16 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
     }
+    if plan.omitted_count > 0 {
+        let line =
+            format!("Former members that join only afterwards, so that more rows are kept: {}", plan.omitted_count);
+        lines.insert(1, line);
+    }
     lines.extend(plan.row_saving_threshold.map(|threshold| {
         format!(
-            "To keep more rows, sign with --min-threshold {threshold} instead. The former members then join afterwards."
+            "Signing with --min-threshold {threshold} instead keeps more rows. But {} servers could then link senders to \
+             recipients, until the former members have joined again.",
+            threshold + 1
         )
     }));
     if plan.are_tags_needed {
