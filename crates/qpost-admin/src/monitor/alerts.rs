@@ -296,7 +296,9 @@ pub(super) fn list_alerts(health: &NetworkHealth, expiry_unix_millis: u64) -> Ve
         alerts.push((Severity::Critical, condition, action));
     }
     let total = health.count_servers(|state| !state.has_left());
-    if let count @ 1.. = health.count_servers(|state| matches!(state, ServerState::OtherVersion(_))) {
+    let former_count = health.outdated_former_count;
+    if let count @ 1.. = former_count + health.count_servers(|state| matches!(state, ServerState::OtherVersion(_))) {
+        let total = total + former_count;
         let condition = format!("{count} of {total} servers use another protocol version than {PROTOCOL_VERSION}");
         alerts.push((Severity::Warning, condition, "have all volunteers and this machine install the same release"));
     }

@@ -129,6 +129,9 @@ pub struct NetworkHealth {
     /// Whether a round has begun and committed while fewer servers than it needs answered the monitor. The others then run.
     #[serde(skip)]
     has_unreachable_participants: bool,
+    /// The former members that run with another protocol version.
+    #[serde(skip)]
+    pub(super) outdated_former_count: usize,
     /// Every server that is or was a member.
     pub servers: Vec<ServerHealth>,
     /// What needs the organizer's attention, most severe first.
@@ -232,6 +235,7 @@ impl NetworkHealth {
             ledger_spare_count: None,
             is_delivering: None,
             has_unreachable_participants: false,
+            outdated_former_count: 0,
             servers: list_servers(query, admissions, offset_millis),
             alerts: Vec::new(),
         };
@@ -265,15 +269,17 @@ impl NetworkHealth {
         health
     }
 
-    /// Records the protocol `versions` of members without a key, which then count as unavailable instead of absent.
+    /// Records the protocol `versions` of members without a key, which then count as unavailable instead of absent, and of
+    /// former members.
     pub(super) fn record_other_versions(&mut self, versions: &BTreeMap<ServerId, u16>, expiry_unix_millis: u64) {
         for server in &mut self.servers {
-            if let Some(&version) = versions.get(&server.id) {
-                server.state = ServerState::OtherVersion(version);
+            let Some(&version) = versions.get(&server.id) else { continue };
+            if server.state.has_left() {
+                self.outdated_former_count += 1;
+                continue;
             }
-        }
-        if let Some(totals) = &mut self.totals {
-            totals.absent_count = totals.absent_count.saturating_sub(versions.len());
+            server.state = ServerState::OtherVersion(version);
+            self.totals.iter_mut().for_each(|totals| totals.absent_count = totals.absent_count.saturating_sub(1));
         }
         self.alerts = list_alerts(self, expiry_unix_millis);
     }

@@ -232,7 +232,8 @@ pub(super) async fn query_moved_servers(
     }
 }
 
-/// Returns the protocol version of each member that has another one, and so has no key in `epoch`.
+/// Returns the protocol version of each member that has another one, and so has no key in `epoch`, and of each such server among
+/// the latest former members.
 pub(super) async fn query_other_versions(
     environment: &Environment,
     credential: &MonitorCredential,
@@ -240,9 +241,12 @@ pub(super) async fn query_other_versions(
     epoch: &Epoch,
 ) -> BTreeMap<ServerId, u16> {
     let credentials = &Credentials { network: credential.network, secret: credential.secret.clone() };
-    let members = admissions.servers.iter().filter(|server| server.is_member);
-    let members = members.filter_map(|server| Some((server.grant.value.id, server.endpoint.clone()?)));
-    let queries = members.filter(|&(id, _)| epoch.find_holder_index(id).is_none()).map(|(id, endpoint)| async move {
+    let (members, mut former): (Vec<_>, Vec<_>) = admissions.servers.iter().partition(|server| server.is_member);
+    former.sort_by_key(|server| std::cmp::Reverse(server.departure_round));
+    let keyless = members.into_iter().filter(|server| epoch.find_holder_index(server.grant.value.id).is_none());
+    let servers = keyless.chain(former.into_iter().take(CONCURRENT_SERVERS));
+    let servers = servers.filter_map(|server| Some((server.grant.value.id, server.endpoint.clone()?)));
+    let queries = servers.map(|(id, endpoint)| async move {
         let query = query_server(environment, credentials, &endpoint, build_monitor_query(credential));
         match tokio::time::timeout(VERSION_TIMEOUT, query).await {
             Ok((Answer::OtherVersion(version), _)) => Some((id, version)),

@@ -247,3 +247,15 @@ async fn members_without_a_key_that_have_another_version_raise_its_alert_and_cou
     assert!(conditions.iter().any(|condition| condition.starts_with("2 of 13 servers use another")), "{conditions:?}");
     assert_eq!(health.count_available_servers(health.totals.as_ref().unwrap()), 11);
 }
+
+#[tokio::test]
+async fn former_member_with_another_version_raises_its_alert_and_is_no_unavailable_member() {
+    let cluster = Cluster::create_cluster(11).await;
+    let answers = vec![Answer::Report { report: create_report(), clock_offset_millis: 0 }; 10];
+    let query = HealthQuery { epoch: cluster.create_epoch(0, 0..10), is_certificate_expired: false, answers };
+    let (admissions, unix_millis) = (list_admissions(&cluster, 10, CURRENT_ROUND), CURRENT_ROUND * ROUND_MILLIS);
+    let mut health = NetworkHealth::from_query(&query, &admissions, &mut History::default(), unix_millis, u64::MAX);
+    health.record_other_versions(&[(ServerId(10), 4)].into(), u64::MAX);
+    assert!(health.alerts.iter().any(|alert| alert.condition.starts_with("1 of 11 servers use another")));
+    assert_eq!(health.count_available_servers(health.totals.as_ref().unwrap()), 10);
+}
