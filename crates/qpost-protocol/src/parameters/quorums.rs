@@ -198,11 +198,12 @@ impl Lanes {
         let reduced = fit_lanes(size.get_reduced_count().min(get_healthy_quorum(size.0, threshold)));
         let outage_quorum = get_ledger_quorum(size.0).min(participant_count.saturating_sub(1));
         let outage_lanes = fit_dealer_lanes(outage_quorum.saturating_sub(size.0 / 5), threshold);
-        let mailbox = preferred.mailbox.max(reduced.mailbox.min(outage_lanes));
+        let max_lanes = fit_recoverable_lanes(size, participant_count, threshold);
+        let mailbox = preferred.mailbox.max(reduced.mailbox.min(outage_lanes)).min(max_lanes);
         Self {
             product: fit_product_lanes(dealer_count + threshold, threshold).min(healthy.product),
             check: fit_product_lanes(dealer_count, threshold).min(healthy.check),
-            body: preferred.body.max(reduced.body.min(outage_lanes)),
+            body: preferred.body.max(reduced.body.min(outage_lanes)).min(max_lanes),
             mailbox: balance_lanes(SumSet::Short.get_indices().len(), mailbox),
         }
     }
@@ -236,6 +237,14 @@ impl Lanes {
     pub fn fit_columns(self, column_count: usize) -> usize {
         balance_lanes(column_count, self.product)
     }
+}
+
+/// Returns the most lanes of a result of `participant_count` servers that survives the crash of 30%: either a dealer quorum of its
+/// holders remains, or the other 70% can check its tags, which multiplies two sharings with these lanes.
+fn fit_recoverable_lanes(size: NominalSize, participant_count: usize, threshold: usize) -> usize {
+    let holder_count = participant_count.saturating_sub(get_crash_tolerance(5 * threshold + 4));
+    let survivor_count = size.0 - get_crash_tolerance(size.0);
+    fit_dealer_lanes(holder_count, threshold).max(fit_product_lanes(survivor_count + threshold, threshold))
 }
 
 /// Returns the most lanes whose [product quorum](get_product_quorum) is at most `dealer_count`, or one lane.

@@ -63,6 +63,17 @@ fn mail_is_read_in_each_turn_of_6_of_20_servers() {
     assert_mail_is_read_in_each_turn(20, &[4, 4, 0]);
 }
 
+/// The commits of 11 servers keep no dealer quorum, and only 10 check their tags.
+#[test]
+fn mail_is_read_after_3_of_14_servers_return_as_4_others_stop() {
+    let mut cluster = Cluster::start_network(3, 14, ParameterChanges::default());
+    change_turn(&mut cluster, 0..0, 0..3);
+    cluster.run_rounds(6);
+    change_turn(&mut cluster, 0..3, 3..7);
+    cluster.send_text(1, 0);
+    cluster.assert_all_read(RESEND_COMMITS as u32 - 2);
+}
+
 #[test]
 fn turns_of_two_commits_lose_no_mail_of_an_absent_recipient() {
     let mut cluster = Cluster::start_network(2, 10, ParameterChanges::default());

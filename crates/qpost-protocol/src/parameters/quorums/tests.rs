@@ -60,7 +60,17 @@ fn survivors_of_any_fifth_answer_half_rows_while_12_percent_of_500_servers_repai
     }
 }
 
-/// The expected values are the formulas of 0.3.0.
+/// Returns the most lanes that `live_count` holders can pass on after the crash of 30% of the largest network with their threshold.
+fn find_recoverable_lanes(server_count: usize, live_count: usize) -> usize {
+    let (threshold, survivor_count) = (get_threshold(server_count), server_count - get_crash_tolerance(server_count));
+    let is_recoverable = |&lanes: &usize| {
+        get_sharing_quorum(threshold, lanes) + get_crash_tolerance(5 * threshold + 4) <= live_count
+            || 2 * get_degree(threshold, lanes) < survivor_count
+    };
+    (1..server_count).take_while(is_recoverable).last().unwrap_or(1)
+}
+
+/// The expected values are the formulas of 0.3.0, except for stored results that a change of turn would strand.
 #[test]
 fn four_fifths_have_the_released_lanes_and_every_margin() {
     for (server_count, threshold) in iter_sizes() {
@@ -68,14 +78,19 @@ fn four_fifths_have_the_released_lanes_and_every_margin() {
         let divide_surplus = |count: usize| ((planned_count + 1).saturating_sub(count + 2 * spare_count) / 2).max(1);
         let [first_body, retry_body] =
             [1, 2].map(|factor| planned_count.saturating_sub(3 * threshold + factor * spare_count).max(1));
-        let expected = [first_body, retry_body].map(|body| {
-            let mailbox = body.saturating_sub(server_count / 20 - server_count / 50);
-            let mailbox = balance_lanes(SumSet::Short.get_indices().len(), mailbox);
-            let (product, check) = (first_body.min(divide_surplus(2 * threshold)), divide_surplus(3 * threshold));
-            let commit_quorum = 3 * threshold + (body + server_count / 50).max(mailbox + server_count / 20);
-            (Lanes { product, check, body, mailbox }, commit_quorum)
-        });
+        let list_expected = |max_lanes: usize| {
+            [first_body, retry_body].map(|body| {
+                let (body, mailbox) =
+                    (body.min(max_lanes), body.saturating_sub(server_count / 20 - server_count / 50).min(max_lanes));
+                let mailbox = balance_lanes(SumSet::Short.get_indices().len(), mailbox);
+                let (product, check) = (first_body.min(divide_surplus(2 * threshold)), divide_surplus(3 * threshold));
+                let commit_quorum = 3 * threshold + (body + server_count / 50).max(mailbox + server_count / 20);
+                (Lanes { product, check, body, mailbox }, commit_quorum)
+            })
+        };
+        assert_eq!(list_attempts(server_count, server_count, threshold), list_expected(usize::MAX));
         for live_count in planned_count..=server_count {
+            let expected = list_expected(find_recoverable_lanes(server_count, live_count));
             assert_eq!(list_attempts(server_count, live_count, threshold), expected, "{live_count} of {server_count}");
         }
     }
@@ -86,7 +101,10 @@ fn four_fifths_of_the_members_exceed_every_quorum_of_a_round() {
     for member_count in crate::parameters::MIN_SERVERS..2000 {
         let (threshold, live_count) = (get_threshold(member_count), member_count - member_count / 5);
         let [(lanes, commit_quorum), _] = list_attempts(member_count, member_count, threshold);
-        assert_eq!(lanes, Lanes::choose(member_count, live_count, threshold));
+        let max_lanes = find_recoverable_lanes(member_count, live_count);
+        let mailbox = balance_lanes(SumSet::Short.get_indices().len(), lanes.mailbox.min(max_lanes));
+        let expected = Lanes { body: lanes.body.min(max_lanes), mailbox, ..lanes };
+        assert_eq!(expected, Lanes::choose(member_count, live_count, threshold));
         assert!(lanes.get_product_quorum(threshold).max(commit_quorum) < live_count, "{member_count} members");
     }
 }
@@ -268,6 +286,26 @@ fn uploads_grow_by_at_most_a_quarter_while_up_to_a_fifth_is_down() {
                 4 * element_count <= 5 * healthy_count,
                 "{holder_count} of {server_count}: {element_count}, not {healthy_count}"
             );
+        }
+    }
+}
+
+/// The floor may have removed a part of the absent servers, which all return as 30% of the servers stop.
+#[test]
+fn result_of_any_round_is_reshared_or_recovered_after_a_change_of_turn() {
+    for (server_count, threshold) in iter_sizes() {
+        let crash_count = get_crash_tolerance(server_count);
+        for participant_count in server_count - crash_count..=server_count {
+            for member_count in [server_count, participant_count.max(9 * server_count / 10 + 1)] {
+                let lanes = Lanes::choose(member_count, participant_count, threshold);
+                let degree = get_degree(threshold, lanes.body.max(lanes.mailbox));
+                let holder_count = participant_count - crash_count;
+                assert!(
+                    holder_count >= get_dealer_quorum(threshold, degree)
+                        || (holder_count > degree && 2 * degree < server_count - crash_count),
+                    "{participant_count} of {server_count} servers store degree {degree}"
+                );
+            }
         }
     }
 }
