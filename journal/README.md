@@ -145,6 +145,7 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 
 - [Promise check](promise-check.md)
 - [What the fixes after 0.4.0 cost](bug-round-costs.md)
+- [Checks of those fixes](bug-round-checks.md)
 - [The check of release 0.4.0](release-check.md)
 - [Testing that the view is independent of the mail](view-test.md)
 - [Scenarios for the faults that the random ones missed](random-scenarios.md)

@@ -21,6 +21,29 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
+- **Mail**
+  - A follower that still polls from index 0 skips a hidden message that another listing has returned ([L796](bugs/L796-lagging-follower-with-a-filter.md)).
+  - A deletion can report `sent` for a file whose unsaved caption it cancels.
+  - With a blocked flooder, `possibly_expired_cell_count` rose by 3 per round after the search had ended, to 342 against 8 counted (one run).
+  - A text stayed at a twice restored recipient although it had disappeared at its writer (one run). A text from 0.8 s after `off` was erased only at its recipient (one run).
+  - While servers abandoned every second scan, the last receipts were missing after 230 rounds (two runs on saturated processors).
+  - A transient read error of the mirror counts as no outdated mirror, so the store stays writable.
+- **Groups and announcements**
+  - After an upgrade, an addition gave a formerly blocked or reinstated member a notice of loss although no text was missing (two runs, and not in three smaller ones).
+  - If a writer is killed before its acknowledgements and then removed, a text that was read may be held.
+  - A restored owner with mailboxes from after its backup may stop waiting for its own snapshots too early on a slow link.
+  - A delayed mailbox reply may backdate an epoch.
+  - A writer that is restored from before it joined skips `skip_group_ids`, so its texts may be reordered after a gap.
+  - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
+  - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
+- **Servers and the organizer's tools**
+  - A replacement that joins before the dead server has missed a commit raises the peak. After two of those, 10 servers stalled when 30% stopped (one run).
+  - Replacing 3 of 19 servers may raise t from 3 to 4.
+  - With lost rows, `server status` says that the server is not helping although mail is delivered, and growth stops (seen in a run).
+  - A `revoke-online` that fails for one name leaves the others out of the members file.
+  - Root's `server init` and `set-address` on another account's directory cannot read a grant with mode 0600 (seen in a run).
+  - The status of a revoked or replaced server advises to wait.
+  - A crash during the rewrite of a linked `identity.key` leaves a temporary copy beside the link's target.
 
 ## Settled leads on mail
 
@@ -45,8 +68,6 @@ A model settled these.
 | After two restores, an undecryptable cell was counted although all mail was read. | By the code, without a test: the count is of cells, and includes receipts and the first copies of resent messages. |
 | After an upgrade from 0.1.0, cancelled messages counted as missing. | Not reproduced with the stores of three releases (`text_that_is_cancelled_after_the_upgrade_is_not_reported_as_missing`). |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
-- **Found by the tests of the later fixes**
-  - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
 
 ## Settled leads on groups
 
@@ -98,4 +119,3 @@ A model settled these.
 | With `--lineage` of a minority, all 51 rows were discarded. | Real: [L773](bugs/L773-returning-founders-raise-the-threshold.md). |
 | `reading_spare_count` included newcomers whose repair the monitor had not queried. | Real: [W772](bugs/W772-members-without-a-key.md). |
 | A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota. | Not reproduced with rounds of 10 s (`client_with_12_mailboxes_names_the_threshold_that_it_refuses_in_every_round`). |
-- With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
