@@ -76,7 +76,7 @@ A model traced these further causes, on virtual time or by reading.
 | cause | fix | test that fails without it |
 |---|---|---|
 | One slow gateway held back all later replies. | On an idle link, a server stops waiting for the gateways with the longest queues. | `slow_gateways_on_an_idle_link_hold_back_no_reply_to_the_others` |
-| A full link below a quarter of its declared rate then counted as idle, and queued all replies. | It does so for at most t gateways. | `full_link_queues_few_replies_also_if_it_seems_idle_by_its_declared_rate` |
+| A full link below a quarter of its declared rate then counted as idle, and queued all replies. | It does so for at most half of the members. | `full_link_queues_few_replies_also_if_it_seems_idle_by_its_declared_rate` |
 | Servers that did not deal sent their shares at once. That started the gateway's timeouts of a second, while the other shares were queued for 4 to 8 s, and it dropped those. | It still tells the client, and completes the reply with later shares. | `shares_that_follow_the_timeouts_complete_a_deferred_reply` |
 | Clients without a reply add a second gateway, which doubled the shares. An unchanged version of the mailboxes also went to every client in every round. Both took 100 of the 135 KB that replies had. | For 4 rounds after its link has deferred replies, a server answers only the first gateway, and repeats a version only for the fetches of all sums. | `mailboxes_take_no_more_of_a_full_link_than_of_an_idle_one` |
 | An attempt that timed out after two rounds had also missed the entry into the next round's. | It ends at 0.75 of the round after the next, when its replies would be too late. | `polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_needed_rate`, on one build |
@@ -86,6 +86,10 @@ from 110 and 137 to 146 and 164, with seeds 1 and 2. One round of each run still
 
 **Cost.** On a full link, a client whose first gateway fails gets no reply in that round, and one that has missed a version of its mailbox waits up to 4 rounds for it. A gateway keeps the
 shares of a deferred reply for up to two more rounds.
+
+Another model reviewed these fixes, and found no dependence on mail and no reuse of pads. The first version excused only t gateways, so t Byzantine ones and one slow one could hold back all later replies,
+and make an idle link count as full. Two of its findings remain. On a link that is really full, a Byzantine first gateway can withhold a reply without a fallback. A late reply of exactly a quorum of
+unchecked shares counts as an answer, so the gateway does not send that of a second attempt.
 
 ## H310 and H225
 

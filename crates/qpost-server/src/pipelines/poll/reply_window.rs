@@ -12,15 +12,15 @@ pub struct ReplyWindow {
     /// The window has space once half of these bytes are left.
     max_bytes: usize,
     /// The most `slow_gateways`. If more seem slow, this server's link is far below its declared rate.
-    threshold: usize,
+    max_slow_count: usize,
     sent_bytes: BTreeMap<ServerId, usize>,
     /// The gateways whose replies have stayed queued on an idle link. They delay no others.
     slow_gateways: ServerSet,
 }
 
 impl ReplyWindow {
-    pub fn new(max_bytes: usize, threshold: usize) -> Self {
-        Self { max_bytes, threshold, sent_bytes: BTreeMap::new(), slow_gateways: ServerSet::default() }
+    pub fn new(max_bytes: usize, max_slow_count: usize) -> Self {
+        Self { max_bytes, max_slow_count, sent_bytes: BTreeMap::new(), slow_gateways: ServerSet::default() }
     }
 
     pub fn record_reply(&mut self, gateway: ServerId, byte_count: usize) {
@@ -49,7 +49,7 @@ impl ReplyWindow {
                 if !is_link_busy() {
                     queues.sort_unstable();
                     let longest = queues.iter().rev().filter(|&&(byte_count, _)| byte_count > 0).map(|&(_, id)| id);
-                    let new_gateways = longest.take(self.threshold - self.slow_gateways.len()).collect();
+                    let new_gateways = longest.take(self.max_slow_count - self.slow_gateways.len()).collect();
                     self.slow_gateways = self.slow_gateways.union(&new_gateways);
                 }
             }

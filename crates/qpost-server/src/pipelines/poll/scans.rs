@@ -76,7 +76,8 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
     let (context, round, mut shares) = (&polls.context, scan.opened.round, shares.into_iter().peekable());
     let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
     let max_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
-    let mut window = ReplyWindow::new(max_bytes, context.get_view().state.threshold);
+    // Half of the members exceed the Byzantine ones together with those that may be slow.
+    let mut window = ReplyWindow::new(max_bytes, context.get_view().state.members.len() / 2);
     loop {
         let mut burst_bytes = 0;
         let burst = std::iter::from_fn(|| {
