@@ -75,4 +75,4 @@ Each applies only to the texts with that cause, and the first two still need the
 A third review found that `AllMembersReply` accepts a reply to an earlier epoch of the same wait, as [S820](S820-expired-confirmation.md) requires. It joins two epochs only if the owner was collecting directly before the reading that started
 the second. A new confirmation ends the collecting before that reading, and so needs new replies.
 
-The seeds 360000 to 369999 passed at their first run, on commit 0842ce9f. Each of seven earlier ranges, some of them incomplete, had one to four failures.
+The seeds 360000 to 369999 passed at their first run, on commit 0842ce9f. Each of eight earlier ranges, some of them incomplete, had one to four failures, and so has the [next](L826-failing-seeds.md).

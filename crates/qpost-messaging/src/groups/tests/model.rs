@@ -921,6 +921,13 @@ fn seed_with_a_confirmation_that_omits_a_writer_violates_no_invariant() {
     assert_eq!(list_violations(32523, None), BTreeSet::new(), "L531");
 }
 
+#[test]
+#[should_panic(expected = "L826")]
+fn unexamined_seeds_violate_no_invariant() {
+    let violations = [374115, 375487, 376253, 376488].map(|seed| list_violations(seed, None));
+    assert!(violations.iter().all(BTreeSet::is_empty), "L826: {violations:?}");
+}
+
 fn read_seeds(default_range: &str) -> Range<u64> {
     let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");
