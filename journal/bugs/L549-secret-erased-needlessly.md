@@ -29,11 +29,13 @@ generations from the secret's tree, and keeps the others. No cell or backup chan
 **Tests.** `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_of_another`, which was expected to fail under another name,
 `each_deletion_erases_the_key_of_its_contact_also_for_later_backups`, `remaining_secret_has_exactly_the_other_contact_generations`.
 
+**Review.** Another model checked the change and the changed tests. It found that the page no longer offered to erase the remaining keys, which the status now reports.
+
 **Cost.** 128 key derivations and 5 KB per backup. The remaining keys stay until the secret's timeout.
 
 **Open.** The writer of the deleted text still loses its next one, if that leaves before it has read the session request. A device either has that private key
 or lacks it, so it decrypts both cells or neither. Another model checked that argument. The same holds for one other contact in 128, and for all contacts that
-know only a shared key: that of a backup of 0.4.0, of one on a full disk, or of an earlier restore of the same file. The client keeps the cell for
+know only a shared key: that of a backup of 0.4.0, of one on a full disk, or of an earlier restore of the same file. Those are choices of the design, and not proved. The client keeps the cell for
 `client recover`, and its sender resends it on its return. `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key` is expected to fail.
 
 | considered, not built | why not |

@@ -12,11 +12,12 @@ A model that tested this fix erased messages with one command in a time namespac
 
 **Tests.** `timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back`, `offset_of_a_time_namespace_is_parsed`.
 
-**After a reboot.** The argument below overlooked the uptime of the new boot. That has certainly elapsed if the machine is the same, which `/etc/machine-id`
-shows. Timers now count it, up to what the device's clock shows, because a clone has the same identifier
-(`timer_counts_the_uptime_of_a_later_boot_only_on_the_same_machine`). The store and its backups therefore have that identifier.
+**A failed attempt.** The uptime of a later boot has certainly elapsed if the machine is the same. That was built with `/etc/machine-id`, and passed its test. A model
+that reviewed it showed that a clone with the same identifier, and a correct clock, then erases a message early. It also put a device's identifier into the store and its
+backups. It was undone.
 
-**Open for the time during which the device is off, and on other systems than Linux.** Another model checked this argument. Take a clock that is 58 minutes slow, and a timer of 60 minutes. The device
+**Open across a reboot, and on other systems than Linux.** Another model checked this argument. It proves nothing for other systems, whose uptime the client
+does not read. Take a clock that is 58 minutes slow, and a timer of 60 minutes. The device
 is off for 61 minutes, or for 3 minutes during which the clock is corrected. The store, the clock and the uptime are then equal in both
 cases, so no offline client can erase the message in only the first. Keeping it is late by at most the lag, until the client is
 online. `stopped_client_with_a_slow_clock_erases_a_due_message` is expected to fail.

@@ -65,6 +65,8 @@ pub struct BackupStatus {
     pub pending_withdrawal_count: usize,
     /// Whether the client still has the secret of the backup from which it was restored, for all contacts.
     pub has_restored_secret: bool,
+    /// Whether a deletion has left only the keys of other contacts of that secret.
+    pub has_partial_secret: bool,
     /// Whether that secret may decrypt an erased message. It is then erased once no cell is unread.
     pub is_secret_erasure_due: bool,
     /// For one to two retention periods: the time at which the client found that its directory was copied or moved.
@@ -360,6 +362,7 @@ impl Client {
             keys: keys.into_iter().flatten().map(describe_key).collect(),
             pending_withdrawal_count,
             has_restored_secret,
+            has_partial_secret: !has_restored_secret && self.store.read(|records| records.has_any_backup_secret())?,
             is_secret_erasure_due: self.store.read(|records| records.is_secret_erasure_due())?,
             copy_unix_millis: self.store.read(|records| records.find_copy_time())?,
         })

@@ -96,14 +96,6 @@ impl Clock {
         if self.is_virtual() { None } else { read_boot_time() }
     }
 
-    /// Returns the identifier of the installed system, whose boots follow each other. Only Linux has one, and a virtual clock none.
-    pub fn get_machine_id(&self) -> Option<u128> {
-        static MACHINE_ID: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| {
-            u128::from_str_radix(std::fs::read_to_string("/etc/machine-id").ok()?.trim(), 16).ok()
-        });
-        if self.is_virtual() { None } else { *MACHINE_ID }
-    }
-
     /// Returns once the clock reads `unix_millis` or later.
     pub async fn sleep_until(&self, unix_millis: u64) {
         while let remaining_millis @ 1.. = unix_millis.saturating_sub(self.get_unix_millis()) {

@@ -18,7 +18,6 @@ pub(super) struct TimerClock {
     local_unix_millis: u64,
     /// The fields of the [`BootTime`].
     boot_time: Option<(u128, u64)>,
-    machine_id: Option<u128>,
     /// It equals the corrected time unless the device's clock has been set.
     pub timer_millis: u64,
     /// The `timer_millis` of the latest synchronization, or of the first uncorrected step back since. A timer that started later
@@ -43,30 +42,11 @@ impl TimerClock {
         Self {
             local_unix_millis,
             boot_time: None,
-            machine_id: None,
             timer_millis: unix_millis,
             unverified_millis: unix_millis,
             steady_millis: unix_millis,
             forward_steps: Default::default(),
             has_stepped_back: false,
-        }
-    }
-
-    /// Adds the uptime of a later boot of the same machine, which has certainly elapsed. Another machine may have run all along. So
-    /// may a clone with the same `machine_id`, so the result is at most what the device's clock shows.
-    pub fn count_new_boot(self, local_unix_millis: u64, boot_time: Option<BootTime>, machine_id: Option<u128>) -> Self {
-        let is_later_boot = |time: &BootTime| {
-            machine_id.is_some()
-                && machine_id == self.machine_id
-                && self.boot_time.is_some_and(|old| old.0 != time.boot_id)
-        };
-        let uptime_millis = boot_time.filter(is_later_boot).map_or(0, |time| time.uptime_millis);
-        let elapsed_millis = uptime_millis.min(local_unix_millis.saturating_sub(self.local_unix_millis));
-        Self {
-            local_unix_millis: self.local_unix_millis + elapsed_millis,
-            timer_millis: self.timer_millis + elapsed_millis,
-            machine_id,
-            ..self
         }
     }
 
@@ -123,11 +103,7 @@ impl TimerClock {
             }
             None => self.list_backward_shifts(unix_millis),
         };
-        let clock = Self {
-            boot_time: self.boot_time,
-            machine_id: self.machine_id,
-            ..Self::new(self.local_unix_millis, unix_millis)
-        };
+        let clock = Self { boot_time: self.boot_time, ..Self::new(self.local_unix_millis, unix_millis) };
         (Self { unverified_millis: unix_millis + 1, ..clock }, shifts)
     }
 

@@ -95,7 +95,6 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self
             .get(TIMER_CLOCK, SINGLE_KEY)?
             .unwrap_or(initial_clock)
-            .count_new_boot(self.local_unix_millis, self.boot_time, self.machine_id)
             .advance_to(self.local_unix_millis, self.boot_time))
     }
 

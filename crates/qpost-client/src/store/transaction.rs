@@ -30,7 +30,6 @@ pub struct Records<Raw> {
     /// The same by the device's clock.
     pub(super) local_unix_millis: u64,
     pub(super) boot_time: Option<BootTime>,
-    pub(super) machine_id: Option<u128>,
     pub(super) run_id: u64,
     /// The first is the identifier of the client.
     pub(super) mailbox_ids: Arc<[ClientId]>,
@@ -49,7 +48,6 @@ impl<Raw: Readable> Records<Raw> {
             unix_millis: store.clock.get_corrected_clock().get_unix_millis(),
             local_unix_millis: store.clock.local.get_unix_millis(),
             boot_time: store.clock.local.get_boot_time(),
-            machine_id: store.clock.local.get_machine_id(),
             run_id: store.run_id,
             mailbox_ids: store.mailbox_ids.clone(),
             backup_keys: [None; 2],

@@ -66,6 +66,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {{id: number, created_unix_millis: number, is_confirmed: boolean}[]} keys
  * @property {number} pending_withdrawal_count
  * @property {boolean} has_restored_secret
+ * @property {boolean} has_partial_secret
  * @property {boolean} is_secret_erasure_due
  * @property {number | null} copy_unix_millis
  *

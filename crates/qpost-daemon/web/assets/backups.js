@@ -22,7 +22,8 @@ const passphraseInput = getTypedElement("backup-passphrase", HTMLInputElement);
 
 /** @param {import("./api.js").BackupStatus} backups */
 export function renderBackups(backups) {
-  const { keys, pending_withdrawal_count: pendingCount, has_restored_secret: hasSecret } = backups;
+  const { keys, pending_withdrawal_count: pendingCount } = backups;
+  const hasSecret = backups.has_restored_secret || backups.has_partial_secret;
   setText("show-backups", `Backups that read new mail: ${keys.length}`);
   const items = keys.map(({ id, created_unix_millis: unixMillis, is_confirmed: isConfirmed }) =>
     createElement(

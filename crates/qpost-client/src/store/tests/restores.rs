@@ -135,6 +135,7 @@ fn each_deletion_erases_the_key_of_its_contact_also_for_later_backups() {
     bob.delete_conversation(&carol);
     bob.has_secret_after_reading(None);
     assert_eq!(list_access(&bob.write_backup()), [true, false]);
+    assert!(run_call(bob.client.get_status()).backups.has_partial_secret);
     bob.receive_cell(&alice, &cells[0], None);
     assert!(run_call(bob.client.delete_conversation(alice.contact.id, u64::MAX)).keeps_backup_secret);
     bob.has_secret_after_reading(None);

@@ -147,33 +147,6 @@ fn timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back() {
 }
 
 #[test]
-fn timer_counts_the_uptime_of_a_later_boot_only_on_the_same_machine() {
-    // The clock stays 58 minutes slow, except in the last case, in which it is corrected during a reboot after 2 minutes.
-    for (machine_id, local_minute, uptime_minutes, expected_count) in
-        [(1, 3, 60, 0), (1, 1, 58, 1), (2, 3, 60, 1), (1, -55, 9000, 1), (1, 3, 1, 1)]
-    {
-        let bob = create_recipient();
-        let update_at = |minute,
-                         (machine_id, boot_id, uptime_minutes): (u128, u128, u64),
-                         function: fn(&mut Transaction) -> Result<()>| {
-            bob.update_at([minute, minute + 58], |records| {
-                records.boot_time = Some(qpost_runtime::BootTime { boot_id, uptime_millis: 60_000 * uptime_minutes });
-                records.machine_id = Some(machine_id);
-                function(records)
-            })
-        };
-        update_at(-58, (1, 1, 0), |records| records.synchronize_timer_clock(records.unix_millis));
-        update_at(-58, (1, 1, 0), |records| records.start_shown_timer(1, false));
-        update_at(local_minute, (machine_id, 2, uptime_minutes), |records| records.erase_expired_messages());
-        assert_eq!(
-            bob.list_texts().len(),
-            expected_count,
-            "S544: uptime_minutes is {uptime_minutes} on machine {machine_id}"
-        );
-    }
-}
-
-#[test]
 fn correction_of_a_fast_clock_within_one_boot_changes_no_timer() {
     for is_shown_before_step in [false, true] {
         let bob = create_recipient();

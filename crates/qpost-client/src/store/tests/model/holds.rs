@@ -91,13 +91,15 @@ impl Simulation<'_> {
         let is_named = sent.values().any(|other| other.rank > sent[&index].rank && other.was_saved);
         let delete =
             |records: &mut Transaction| records.delete_message(MessageReference::Outbox(id), &mut BTreeSet::new());
-        let old_messages = self.list_progress(records, side)?;
+        let (old_messages, deleted_rank) = (self.list_progress(records, side)?, sent[&index].rank);
         let outcome = records.report_deletion(&[id], delete)?.messages[0].outcome;
         // A successor whose header is retracted is sent anew.
         for message in self.list_progress(records, side)?.iter().filter(|message| message.first_round.is_none()) {
             if old_messages.iter().any(|old| old.id == message.id && old.first_round.is_some()) {
                 let sent = self.logs[side].sent.get_mut(&self.text_indices[&(side, message.id)]).unwrap();
                 (sent.unanswered_count, sent.first_counted_cell) = (0, self.network.cells.len());
+                let is_unsaved_successor = !sent.was_saved && sent.rank > deleted_rank;
+                self.check_invariant(Invariant::NoNeedlessResend, is_unsaved_successor);
             }
         }
         self.record_withdrawn_file(index);
