@@ -16,6 +16,9 @@ A model that tested this fix, and one that reviewed it, found four faults:
 | A superseded notice could not be cancelled. | It can. |
 | Nor could one that a block holds, so `--unblock --cancel-held` failed. | A change stays undoable while its contact is blocked. |
 
+A further tester cancelled a superseded notice whose setting a text had, and then the later one, which returned to the first lifetime without a notice. The later
+change is now final in that case.
+
 The reviewer found the changed tests as strict, and no dependence on mail.
 
 **Tests.** `store::tests::setting_notices`.

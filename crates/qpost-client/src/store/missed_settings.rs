@@ -43,7 +43,8 @@ const ROUND_TIMES: Table<RoundTimes> = Table::with_version(227, 1);
 #[derive(Serialize, Deserialize)]
 struct OwnChange {
     setting: TimerSetting,
-    previous_setting: TimerSetting,
+    /// `None` once the notice of that is cancelled, so that it must not return.
+    previous_setting: Option<TimerSetting>,
     /// The identifier of the boot, and the Unix time of it that the change implies.
     boot: Option<(u128, u64)>,
 }
@@ -154,7 +155,7 @@ impl Transaction<'_> {
     /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
         let boot = self.boot_time.map(|time| (time.boot_id, unix_millis.saturating_sub(time.uptime_millis)));
-        let change = OwnChange { setting, previous_setting: self.get_timer_setting(peer)?, boot };
+        let change = OwnChange { setting, previous_setting: Some(self.get_timer_setting(peer)?), boot };
         self.update_own_changes(peer, |changes| changes.push(change))
     }
 
@@ -175,18 +176,21 @@ impl Transaction<'_> {
     pub(super) fn record_concurrent_setting(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
         self.update_own_changes(peer, |changes| {
             for change in changes.iter_mut().filter(|change| change.setting.merge_setting(setting) != setting) {
-                change.previous_setting = change.previous_setting.merge_setting(setting);
+                change.previous_setting = change.previous_setting.map(|previous| previous.merge_setting(setting));
             }
         })
     }
 
-    /// Removes `setting` if it is in [`OWN_CHANGES`]. The setting before it takes its position.
-    pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting) -> Result<()> {
+    /// Removes `setting` if it is in [`OWN_CHANGES`] and not `is_final`. The setting before it takes its position. Otherwise
+    /// the change after it can no longer be undone.
+    pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting, is_final: bool) -> Result<()> {
         let previous_setting = self.update_own_changes(peer, |changes| {
-            let previous_setting = changes.extract_if(.., |change| change.setting == setting).last()?.previous_setting;
-            let successors = changes.iter_mut().filter(|change| change.previous_setting == setting);
+            let index =
+                changes.iter().position(|change| change.setting == setting && change.previous_setting.is_some());
+            let previous_setting = index.filter(|_| !is_final).and_then(|index| changes.remove(index).previous_setting);
+            let successors = changes.iter_mut().filter(|change| change.previous_setting == Some(setting));
             successors.for_each(|change| change.previous_setting = previous_setting);
-            Some(previous_setting)
+            previous_setting
         })?;
         let Some(previous_setting) = previous_setting else { return Ok(()) };
         let mut history = self.load_setting_history(peer)?;

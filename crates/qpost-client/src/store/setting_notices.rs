@@ -30,9 +30,7 @@ impl Transaction<'_> {
         for id in self.list_sent_ids(peer, u64::MAX)?.into_iter().filter(|&id| id != outbox_id) {
             is_final |= self.get_sent_setting(id)? == setting;
         }
-        if !is_final {
-            self.undo_own_change(peer, setting)?;
-        }
+        self.undo_own_change(peer, setting, is_final)?;
         if self.get_timer_setting(peer)? == setting { Err(ClientError::LifetimeInEffect(outbox_id)) } else { Ok(()) }
     }
 

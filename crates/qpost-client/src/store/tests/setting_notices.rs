@@ -116,8 +116,8 @@ fn superseded_notice_is_cancellable_and_its_unsent_lifetime_reaches_no_text() {
         let later_id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(3600)));
         assert_eq!(run_call(alice.client.cancel_message(id)), is_restored);
         assert_eq!(get_lifetimes(&alice, &bob)[0], Some(3600));
-        run_call(alice.client.cancel_message(later_id));
-        assert_eq!(get_lifetimes(&alice, &bob)[0], is_restored.then_some(10));
+        assert_eq!(alice.client.store.update(|records| records.cancel_messages(later_id, false)).is_err(), is_restored);
+        assert_eq!(get_lifetimes(&alice, &bob)[0], is_restored.then_some(3600), "L730");
     }
 }
 
@@ -145,4 +145,15 @@ fn old_text_that_is_shown_after_a_later_setting_revives_no_lifetime_of_a_restore
     alice.update(|records| records.recover_timer_setting(bob.contact.id, setting));
     alice.receive_cell(&bob, &old_cell, None);
     assert_eq!(get_lifetimes(&alice, &bob), [Some(3600), Some(86_400)], "L731");
+}
+
+#[test]
+fn cancellations_in_the_order_of_writing_return_to_no_lifetime_without_a_notice() {
+    let (alice, bob) = create_online_pair();
+    let first_id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+    alice.queue_message(&bob, "text");
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(86_400)));
+    let results = [0, 1, 2]
+        .map(|offset| alice.client.store.update(|records| records.cancel_messages(first_id + offset, false)).is_ok());
+    assert_eq!((results, get_lifetimes(&alice, &bob)[0]), ([true, true, false], Some(86_400)), "L730");
 }
