@@ -136,23 +136,22 @@ impl LedgerState {
         peak_count - get_crash_tolerance(peak_count) >= get_ledger_quorum(member_count)
     }
 
-    /// Removes one long absent member above the peak for each of `absence_count` further absences. Those members may be lost, and
-    /// the floor would keep them in place of a group that only starts to sleep.
-    pub(super) fn remove_displaced_surplus(&mut self, absence_count: usize) {
+    /// Returns the long absent members above the peak, the longest absent first. They may be lost, and the floor would keep them in
+    /// place of a group that only starts to sleep.
+    pub(super) fn list_surplus_members(&self) -> Vec<ServerId> {
         let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());
-        let mut earlier =
-            Vec::from_iter(self.members.iter().filter(|(_, member)| member.missed_commit_count > DEPARTURE_COMMITS));
+        let is_listed = |member: &Member| self.rules >= Rules::V5 && member.missed_commit_count > DEPARTURE_COMMITS;
+        let mut earlier = Vec::from_iter(self.members.iter().filter(|(_, member)| is_listed(member)));
         earlier.sort_by_key(|(_, member)| Reverse(member.missed_commit_count));
-        let removed: ServerSet = earlier.iter().take(surplus_count.min(absence_count)).map(|(id, _)| **id).collect();
-        if self.rules >= Rules::V5 {
-            self.remove_members(|id, _| removed.contains(id));
-        }
+        earlier.iter().take(surplus_count).map(|(id, _)| **id).collect()
     }
 
     /// Removes the silent members above the peak as others become silent, or once they are too few for a change of turn.
     pub(super) fn remove_surplus_members(&mut self) {
         let is_newly_silent = |member: &&Member| member.missed_commit_count == DEPARTURE_COMMITS;
-        self.remove_displaced_surplus(self.members.values().filter(is_newly_silent).count());
+        let displaced_count = self.members.values().filter(is_newly_silent).count();
+        let displaced: ServerSet = self.list_surplus_members().into_iter().take(displaced_count).collect();
+        self.remove_members(|id, _| displaced.contains(id));
         let (present_count, silent_count) = self.count_present_and_silent();
         if self.rules >= Rules::V5 && !self.has_turn_quorum(present_count, silent_count) {
             let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());

@@ -289,8 +289,12 @@ impl LedgerState {
         if let Some(member) = self.members.get_mut(&departure.server) {
             (member.departure_round, member.missed_commit_count) = (Some(departure.round), 1);
         }
-        self.remove_displaced_surplus(1);
-        if 5 * self.get_active_members().len() < 4 * self.members.len() && self.count_members_above_floor() > 0 {
+        // The server may only restart. If it stays away, it displaces a surplus member once it is silent.
+        let has_surplus = !self.list_surplus_members().is_empty();
+        if !has_surplus
+            && 5 * self.get_active_members().len() < 4 * self.members.len()
+            && self.count_members_above_floor() > 0
+        {
             self.member_peak.notice_stages.insert(departure.server, self.stage);
             self.remove_members(|id, _| id == departure.server);
         }

@@ -390,7 +390,7 @@ fn survey_restarted_part(cluster: &mut Cluster) -> qpost_admin::restart::Survey 
     cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap()
 }
 
-/// The minority has re-encoded its rows. The 25 founders keep t = 5, under which its five holders are too few.
+/// A minority of eight has re-encoded its rows, and lost three servers. The 25 founders keep t = 5, under which five holders are too few.
 #[test]
 fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names() {
     let mut cluster = split_servers(22, 8, 28);

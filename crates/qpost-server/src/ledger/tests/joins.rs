@@ -158,3 +158,18 @@ fn lost_members_that_joins_have_kept_displace_no_member_of_a_later_sleeping_grou
         }
     }
 }
+
+#[test]
+fn graceful_restarts_after_growth_during_a_turn_remove_no_sleeping_member() {
+    let mut state = create_minute_state(15);
+    state.record_commits(1, &create_set(0..15));
+    state.record_commits(8, &create_set(4..15));
+    (15..17).for_each(|id| state.add_member(&create_admission(id, &format!("operator{id}"))));
+    state.record_commits(2, &create_set(4..17));
+    let members = state.get_member_set();
+    for _ in 0..3 {
+        state.record_departure(&Departure { server: ServerId(16), round: state.round });
+        state.record_commits(2, &create_set(4..17));
+    }
+    assert!(state.get_member_set() == members && state.has_ledger_quorum(&create_set(0..12)));
+}
