@@ -173,3 +173,20 @@ fn graceful_restarts_after_growth_during_a_turn_remove_no_sleeping_member() {
     }
     assert!(state.get_member_set() == members && state.has_ledger_quorum(&create_set(0..12)));
 }
+
+#[test]
+#[should_panic(expected = "H776")]
+fn any_70_percent_include_a_ledger_quorum_at_the_second_change_of_turn_after_a_join() {
+    let (mut state, all) = (create_minute_state(16), create_set(0..17));
+    let create_server = |id: u16| create_admission(id, &format!("operator{id}"));
+    state.record_commits(1, &create_set(0..16));
+    state.record_commits(8, &create_set(4..16));
+    state.add_member(&create_server(16));
+    state.record_commits(2, &create_set(4..17));
+    let running = all.difference(&create_set(4..9));
+    assert!(state.has_ledger_quorum(&running));
+    state.record_commits(1, &running);
+    running.difference(&state.get_member_set()).iter().for_each(|id| state.add_member(&create_server(id.0)));
+    state.record_commits(8, &running);
+    assert!(state.has_ledger_quorum(&all.difference(&create_set(9..14))), "H776: 12 of 17 servers decide no block");
+}
