@@ -96,8 +96,8 @@ impl<Raw: Readable> Records<Raw> {
         if has_all_senders {
             indices.insert(None, filter.start_index.min(self.get_single(COUNTERS)?.next_inbox_index));
         }
-        // A limit can omit messages that nobody has got.
-        let messages = messages.iter().filter(|_| filter.limit.is_none());
+        // A result that reaches its limit can omit messages that nobody has got.
+        let messages = messages.iter().filter(|_| filter.limit != Some(messages.len()));
         indices.extend(messages.map(|message| ((!has_all_senders).then_some(message.from_id), message.index + 1)));
         let find_rise = |(peer, index)| Ok((index > self.get_listed_end_index(peer)?).then_some((peer, index)));
         indices.into_iter().filter_map(|entry| find_rise(entry).transpose()).collect()

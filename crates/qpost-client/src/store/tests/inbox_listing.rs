@@ -107,9 +107,10 @@ fn message_behind_an_unread_one_of_its_conversation_is_marked_as_read() {
     }
 }
 
-fn list_follower_filters() -> [InboxFilter; 3] {
+fn list_follower_filters() -> [InboxFilter; 4] {
     let unread = InboxFilter { is_unread: true, ..InboxFilter::default() };
-    [unread, InboxFilter { from: "client".into(), ..InboxFilter::default() }, InboxFilter::default()]
+    let from = InboxFilter { from: "client".into(), ..InboxFilter::default() };
+    [unread, InboxFilter { limit: Some(50), ..from.clone() }, from, InboxFilter::default()]
 }
 
 /// Returns the texts of `filter`, and advances it past them.
