@@ -28,7 +28,7 @@ The tests with † have no fix. They need fewer bytes in a slow shuffle, and a c
 | 304784ba | The model's user reveals a withheld message. | The profile has no timeouts, and the promise ends that wait only by a timeout or by the user. The other profiles test the timeout, and the mutation `ShowAfterTimeout` must fail. |
 | 0926b763 | A cell that left before an answer does not count toward needless resends. | It counted as the first unanswered copy, which made the resend that the answer requested the second. Two mutations must still violate `NoNeedlessResend`. |
 | df8a35ba | A backlog's cycle has 57 and 68 commits instead of 53 and 60. | The pure function is the same in both commits, 18 minutes apart, so the first bounds never held. No document promises them, and the rule allows up to 98. |
-| 65e09e7b | The round of one completion differs. | Both sequences are exact, and have as many completions. A change of the client's send time has since given a third, so the round is an accident. The test now requires the first three counts, and exactly one completion in the last three rounds. |
+| 65e09e7b | The round of one completion differs. | Both sequences are exact, and have as many completions. A change of the client's send time has since given a third, so the round is an accident. The test requires an exact sequence. It failed again after the fixes of the polls on full links and of the partitions, whose traffic shares the limited links, and now has that of 0.4.0. The commit that moved it was not isolated. |
 | babfa17c | The deadline counts later cells of senders that have fewer. | They go first by the rule against floods. The allowance is bounded by the late sender's own cells, and is zero for a single message, which a unit test shows. |
 | 3572bd63 | The deadline counts the cells of groups. | They take polls like other cells. It had no test, and now has `cells_of_a_group_extend_the_deadline_only_while_they_can_take_polls`. |
 
