@@ -19,7 +19,7 @@ following tests too, so the test now ends with a reload from the client.
 
 | test | what was wrong | now |
 |---|---|---|
-| A wipe during a backup | It suspended the command in its hash, after which that ends by itself. It passed without the fix of S647, and was removed. | `wipe_of_a_running_client_succeeds_during_a_backup` suspends the command while that has its keys and waits for the daemon. |
+| A wipe during a backup | It suspended the command in its hash, after which that ends by itself. It passed without the fix of S647, and was removed. | `wipe_of_a_running_client_succeeds_during_a_backup` suspends the command while that has its keys and waits for the daemon. It fails without that fix. |
 | `open_prompt_has_no_copy_of_the_seed_after_a_lock` | It checked nothing unless it ran as root. | It opens the child's memory before that protects itself, which any account may do. It passed as an unprivileged one. |
 
 Another model found both as strict or stricter.

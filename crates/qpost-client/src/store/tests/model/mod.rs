@@ -165,6 +165,12 @@ fn text_waits_behind_a_released_duplicate_whose_predecessor_is_missing() {
 }
 
 #[test]
+#[should_panic(expected = "T738")]
+fn no_text_is_withheld_needlessly_after_three_moves() {
+    assert_eq!(find_violation(&Scenario::generate_with_moves(903_075), None), None, "T738");
+}
+
+#[test]
 fn absent_recipient_of_long_files_violates_no_invariant() {
     assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }
