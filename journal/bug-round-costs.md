@@ -1,7 +1,7 @@
 # What the fixes after 0.4.0 cost a healthy network
 
-*Models ran these comparisons.* Two release builds alternated, three runs each, on a virtual machine with 32 AMD EPYC cores. Each run had 30 server processes and 200 clients,
-and no groups or faults. The two comparisons have different workloads, so only the columns of one table are comparable.
+*Models ran these comparisons.* Two builds alternated, three runs each, on a virtual machine with 32 AMD EPYC cores. Each run had 30 server processes and 200 clients,
+and no groups or faults. The comparisons differ in their workloads or builds, so only the columns of one table are comparable.
 
 ## From 0.4.0 (db64b1d3) to f69f0125
 
@@ -32,6 +32,22 @@ qpost-lab run --workload W --dir D --round-seconds 2 --max-drain-rounds 12 --his
 | Deadline to commit, p50, s | 0.348 (0.346 to 0.404) | 0.343 (0.342 to 0.348) |
 
 Every run read all 103 messages and passed the checker. Other tenants of the host disturbed the first run of each build, which gives all maxima of the earlier one. No difference shows.
+
+## From 0.4.0 (db64b1d3) to 95ee7252
+
+The commands are those above, with development builds at optimization level 2. All six runs passed the checker.
+
+| median (range) | before | after |
+|---|---|---|
+| Median server, MB per round | 9.02 (9.01 to 9.09) | 9.16 (9.07 to 9.17) |
+| Busiest server, MB per round | 9.68 (9.66 to 9.71) | 9.70 (9.65 to 9.79) |
+| Busiest client, bytes per round | 62,200 in all | 62,217 in all |
+| Median server CPU per round, s | 0.269 (0.263 to 0.295) | 0.285 (0.265 to 0.286) |
+| Peak RSS, MB | 51.1 (49.6 to 51.4) | 50.3 (50.1 to 50.5) |
+| Deadline to commit, p50, s | 0.378 (0.377 to 0.394) | 0.386 (0.376 to 0.395) |
+| Rounds of the slowest message | 11 (11 to 12) | 13 (11 to 15) |
+
+Only the clients' bytes have ranges that do not overlap. A network of this size has neither sweeps of a full dropbox nor partitions, whose [calculated costs](bugs/l14-bursts-expire.md) are much larger.
 
 ## Whole rows
 
