@@ -33,6 +33,8 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - If a writer is killed before its acknowledgements and then removed, a text that was read may be held.
   - A restored owner with mailboxes from after its backup may stop waiting for its own snapshots too early on a slow link.
   - A delayed mailbox reply may backdate an epoch.
+  - A restored owner from 0.4.0 ignores a member's second untagged list, which may have a further removal.
+  - After any network restart, a resent text that is rejected and has disappeared gives a notice of loss instead of returning.
   - A writer that is restored from before it joined skips `skip_group_ids`, so its texts may be reordered after a gap.
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
   - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).

@@ -9,3 +9,5 @@
 **Test.** `database_accepts_no_write_while_its_outdated_mirror_is_immutable`.
 
 **Cost.** The client sends only dummies until the user removes that file.
+
+A model that tested the fix found that a running client stays read-only after the removal. The error now says to stop the client first. No test checks that wording.

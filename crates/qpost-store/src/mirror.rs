@@ -85,8 +85,9 @@ pub fn attach_database_mirror(
                 // A user could copy an empty or outdated mirror over the store.
                 if disk.remove_file(DATABASE_MIRROR_FILE).is_err() && file.read_authentic_page(&*file.mirror, 0).is_ok()
                 {
-                    let message =
-                        format!("the file is only read until you remove the outdated {DATABASE_MIRROR_FILE} ({error})");
+                    let message = format!(
+                        "the file is only read until you stop the client and remove the outdated {DATABASE_MIRROR_FILE} ({error})"
+                    );
                     return Ok(Arc::new(ReadOnlyFile(file.primary, io::Error::new(error.kind(), message))));
                 }
                 tracing::warn!("the store has no mirror until the next start: {error}");
