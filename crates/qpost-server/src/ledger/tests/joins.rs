@@ -190,3 +190,22 @@ fn any_70_percent_include_a_ledger_quorum_at_the_second_change_of_turn_after_a_j
     state.record_commits(8, &running);
     assert!(state.has_ledger_quorum(&all.difference(&create_set(9..14))), "H776: 12 of 17 servers decide no block");
 }
+
+/// Server 10 succeeds server 3 while servers 0 to 2 sleep.
+fn survives_turn_after_a_succession(rules: Rules) -> bool {
+    let mut state = LedgerState { rules, ..create_minute_state(10) };
+    state.record_commits(1, &create_set(0..10));
+    state.record_commits(8, &create_set(3..10));
+    state.add_member(&create_admission(10, "successor"));
+    state.record_commits(2, &create_set(3..11));
+    state.record_departure(&Departure { server: ServerId(3), round: state.round });
+    state.record_commits(8, &create_set(4..11));
+    state.has_ledger_quorum(&create_set(0..3).union(&create_set(7..11)))
+}
+
+#[test]
+#[should_panic(expected = "H777")]
+fn successor_that_starts_before_its_predecessor_stops_displaces_no_sleeping_member_of_ten() {
+    let results = [Rules::V4, Rules::V5].map(survives_turn_after_a_succession);
+    assert!(results[1], "H777: 7 of 10 servers decide no block; the results by rules are {results:?}");
+}
