@@ -224,3 +224,35 @@ fn orders_for_short_epochs_and_a_higher_capacity_stall_no_busy_servers() {
     }
     assert_steady_commits(&mut cluster);
 }
+
+/// Returns the commits of server 0 in the 12 rounds after 3 of 10 servers have become slow receivers, or with `None` have crashed.
+fn count_commits_beside_slow_receivers(seed: u64, per_byte: Option<Duration>) -> usize {
+    let changes = ParameterChanges { client_capacity: Some(60), ..Default::default() };
+    let mut cluster = Cluster::start_network(seed, 10, changes);
+    cluster.crash_servers(0..10);
+    for server in 0..10 {
+        cluster.servers[server].log.lock().upload_mbit_per_second = 4.try_into().ok();
+        cluster.simulation.set_host_bandwidth(cluster.servers[server].host, 4_000_000.try_into().ok());
+        cluster.restart_server(server);
+    }
+    cluster.run_rounds(6);
+    match per_byte.map(|per_byte| ProcessingTime { per_byte, ..Default::default() }) {
+        Some(time) => {
+            (7..10).for_each(|server| cluster.simulation.set_host_processing_time(cluster.servers[server].host, time))
+        }
+        None => cluster.crash_servers(7..10),
+    }
+    cluster.run_rounds(3);
+    let start_count = cluster.servers[0].log.lock().commits.len();
+    cluster.run_rounds(12);
+    cluster.servers[0].log.lock().commits.len() - start_count
+}
+
+#[test]
+#[should_panic(expected = "H800")]
+fn three_slow_receivers_of_10_cost_no_more_commits_than_their_crash() {
+    let [crash_count, slow_count] =
+        [None, Some(Duration::from_micros(24))].map(|per_byte| count_commits_beside_slow_receivers(1, per_byte));
+    assert!(crash_count >= 11, "crash_count is {crash_count}");
+    assert!(slow_count + 2 >= crash_count, "H800: slow_count is {slow_count}, and crash_count is {crash_count}");
+}
