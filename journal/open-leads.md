@@ -23,7 +23,8 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
 
 - **Mail**
   - A follower that still polls from index 0 skips a hidden message that another listing has returned ([L796](bugs/L796-lagging-follower-with-a-filter.md)).
-  - A deletion can report `sent` for a file whose unsaved caption it cancels.
+  - Cancelling a superseded notice of a lifetime may leave its interval in the history, and so erase a contact's texts from that time.
+  - A cancelled long text that a file follows may name its sender as a flooder.
   - With a blocked flooder, `possibly_expired_cell_count` rose by 3 per round after the search had ended, to 342 against 8 counted (one run).
   - A text stayed at a twice restored recipient although it had disappeared at its writer (one run). A text from 0.8 s after `off` was erased only at its recipient (one run).
   - While servers abandoned every second scan, the last receipts were missing after 230 rounds (two runs on saturated processors).

@@ -1,7 +1,7 @@
 # H800: servers with slow downlinks stop the commits
 
 **Open. Found** by a model that tested the polls on shaped links, on processes. With uplinks of 8 Mbit/s, rounds of 5 s, and downlinks of 500 kbit/s at 3 of 10 servers, nothing
-committed for over 20 rounds in 4 of its first 7 runs. Killing those servers passes. Release 0.4.0 has it too.
+committed for at least 10 rounds in 7 of 10 runs, and in 1 of 3 on release 0.4.0. Killing those servers passed 3 of 3.
 
 **Cause**, by that model's reading of the logs. The slow servers miss the `Ready` messages, fail with `BelowQuorum` at the end of the round, and announce the retry. They are t + 1, so
 `wait_for_peer_attempt` makes the others leave their running shuffle.

@@ -498,3 +498,21 @@ fn removal_of_each_rule_fails_its_test() {
         assert!(result.is_err(), "the test passes without {rule:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "L801")]
+fn second_newest_backup_reads_mail_after_a_restore_of_the_newest() {
+    let (alice, bob) = create_answered_pair();
+    let backups = [(); 2].map(|()| bob.write_backup());
+    let bob = restore_from_backup(&backups[1], 7);
+    exchange_cells(&alice, &bob, 1..40);
+    (20..23).for_each(|index| advance_ratchets(&alice, &bob, 2 * index));
+    let cell = alice.send_message(&bob, "report", 50);
+    let [older_text, newer_text] = backups.map(|backup| {
+        let restored = restore_after_minutes(&backup, 9, 1);
+        restored.receive_cell(&alice, &cell, None);
+        restored.list_texts().concat()
+    });
+    assert_eq!(newer_text, "report");
+    assert_eq!(older_text, "report", "L801");
+}
