@@ -23,8 +23,12 @@ in both runs or in neither, and in the second X is a member. The same holds if t
 
 Another model checked that argument. It holds only if every cell of the removal has expired unread, and X deviates or has never read it. It does not cover the following, nor [W718](W718-undone-demotion.md).
 
-**Open.** The only honest reader of the removal was added after the backup, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left has erased its lists.
-Nothing was built for those. `restored_owner_learns_a_removal_that_only_a_later_member_has_read` is expected to fail.
+**Later members.** A member from after the backup was not asked, and its replies had no list. Now each reply has the newest list, which the owner applies whoever sends it, and an online member replies at least once in
+each retention period. One that reads the notice of its omission first returns its last list too. `restored_owner_repeats_a_removal_in_the_reply_of_a_later_member` and `later_member_that_a_confirmation_omits_reports_a_removal`
+fail without `ApplyNewestList` and `ReplyAfterOmission`.
+
+**Open.** The only honest reader of the removal was added after the backup and has no retained reply, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left
+has erased its lists. `restored_owner_learns_a_removal_that_only_a_later_member_has_read` is expected to fail.
 
 **Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,
 which no earlier list could end. It now dates from the backup. The same model found that writers waited for good on lists without a tag.

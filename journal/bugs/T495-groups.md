@@ -57,6 +57,22 @@ Another model reviewed the first of these changes. It found the timeout, the see
 
 The model has no revoked owner, no client with several mailboxes, no release of a held text and no dismissal of a notice.
 
+## Checks that were narrowed again
+
+Reviewing models found these looser than their reasons. The seeds 371000 to 372999 passed the narrowed checks at their first run.
+
+| check | now | why something remains |
+|---|---|---|
+| `unverified_texts` took the product's own timeout as the cause of a hold | The model's record must lack a member's reply, half a retention after the start of the wait. | No key fits while a member may know of a removal, and such a text is held. |
+| `follows_own_removal`, and any rejection of a present writer after any restart | A restart must have lost a row of that very text, and the owner's list of the rejecting epoch must lack the reader. The second exemption is gone. | G2 keeps a resend from a removed reader, and G1 then requires the notice, which the model still does. |
+| `is_lost` was a notice for every earlier text | It counts only for the rejected text, and violates `NoFalseGap` unless a confirmation follows the exclusion. | The real client gives that notice. |
+| Any restore of the owner excused a rejection | Only a confirmation from that exclusion on does. | Nobody can tell the writer then. |
+| The timeout after an expiry could release any text | A text that it releases with a gap must skip an expired one, or it violates `NoFalseGap`. | G1: expired texts are not resent. |
+| `first_wait_epoch` joined any two epochs of a collection | The first must have ended, by the model's own rounds and rows. | A member that has replied has returned its lists. New replies for each epoch would stop a group whose members are never online in one period. |
+| Event 28 was skipped while no text was sent | That was already undone. | |
+| Held texts were compared only after a search | The helper fails if a text from after the round of its exclusion needs the search. `text_from_after_the_round_of_an_exclusion_is_held_without_a_search` has no search. | A text of that very round can precede the exclusion ([W712](W712-removal-in-the-round-of-a-text.md)). |
+| The test of W305 gave the newcomer a synthetic omission | It reads the writer's cell in both cases again. | |
+
 ## Other tests
 
 | change | verdict |
@@ -75,4 +91,4 @@ Each applies only to the texts with that cause, and the first two still need the
 A third review found that `AllMembersReply` accepts a reply to an earlier epoch of the same wait, as [S820](S820-expired-confirmation.md) requires. It joins two epochs only if the owner was collecting directly before the reading that started
 the second. A new confirmation ends the collecting before that reading, and so needs new replies.
 
-The seeds 360000 to 369999 passed at their first run, on commit 0842ce9f. Each of eight earlier ranges, some of them incomplete, had one to four failures, and so has the [next](L826-failing-seeds.md).
+The seeds 360000 to 369999 passed at their first run, on commit 0842ce9f. Each of eight earlier ranges, some of them incomplete, had one to four failures, and so had the [next](L826-failing-seeds.md).

@@ -152,6 +152,12 @@ pub enum Rule {
     AwaitAllReplies,
     /// A writer uses no key of a member whose removal it knows.
     RefuseRemovedMember,
+    /// A restored owner applies the newest list in a reply, also from a client that it does not list.
+    ApplyNewestList,
+    /// A member that a confirmation omits returns its last list.
+    ReplyAfterOmission,
+    /// A member repeats the notice of loss of a confirmation once all writers have replied.
+    RepeatLossAfterReplies,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.

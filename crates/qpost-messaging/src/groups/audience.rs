@@ -168,7 +168,7 @@ impl Group {
     }
 
     /// Returns the exclusion of this client that precedes the confirmation of `text`.
-    fn find_preceding_exclusion(&self, text: &GroupText) -> Option<&GroupEpoch> {
+    pub(super) fn find_preceding_exclusion(&self, text: &GroupText) -> Option<&GroupEpoch> {
         // The audience of an old text of release 0.4.0 is unknown, and so are the exclusions that have preceded it.
         let exclusion = Some(self.writer.audiences.get_audience(text))
             .filter(|&audience| audience > 0)

@@ -33,6 +33,8 @@ impl Default for ReplyWait {
 pub(super) struct Reports {
     /// The latest setting with a valid tag.
     setting: Option<TimerSetting>,
+    /// By epoch: the tagged lists that were the newest of their senders, until this restored owner has a later epoch.
+    newest_lists: BTreeMap<u64, MemberList>,
     /// By sender. Release 0.4.0 tagged no list, so any member can have forged one.
     untagged_lists: BTreeMap<ClientId, MemberList>,
     /// The latest setting without a tag, its sender, and the owner's setting at its arrival.
@@ -93,6 +95,31 @@ impl Group {
             {
                 reports.untagged_lists.insert(sender, list);
                 self.review_reports();
+            }
+        }
+    }
+
+    /// Applies the newest `list` of the sender of a reply, if this client has issued it. Its sender need not be a member: only the
+    /// original of a restored owner may have known it.
+    pub fn handle_newest_list(&mut self, list: MemberList) {
+        let Some(Ownership { reports, list_key: Some(key), .. }) = &mut self.ownership else { return };
+        if !list.members.is_empty() && list.is_authentic(key, self.id) && is_rule_enabled!(ApplyNewestList) {
+            reports.newest_lists.insert(list.epoch, list);
+            self.apply_newest_lists();
+        }
+    }
+
+    /// Applies each kept list whose epoch a confirmation has skipped. A restored owner keeps all until it has continued.
+    pub(super) fn apply_newest_lists(&mut self) {
+        let Some(ownership) = self.ownership.as_mut().filter(|_| self.confirmed_epoch <= self.newest_epoch) else {
+            return;
+        };
+        let is_restored = ownership.restored_change_count.is_some();
+        let lists =
+            Vec::from_iter(ownership.reports.newest_lists.extract_if(..=self.newest_epoch, |_, _| !is_restored));
+        for (number, list) in lists.into_iter().rev() {
+            if number < self.confirmed_epoch && !self.epochs.contains_key(&number) {
+                self.handle_late_list(&list, self.own_id);
             }
         }
     }

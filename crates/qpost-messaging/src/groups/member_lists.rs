@@ -82,6 +82,17 @@ impl Group {
         self.confirmed_epoch == self.newest_epoch && !self.members.is_empty() && is_rule_enabled!(CollectMemberLists)
     }
 
+    /// Returns whether this member has given the notice of loss for the newest epoch, which is that of a confirmation.
+    pub(super) fn has_reported_unknown_key(&self) -> bool {
+        let has_earlier_membership =
+            self.find_own_member().is_some_and(|member| member.first_epoch < self.confirmed_epoch);
+        self.is_collecting_lists()
+            && self.is_reading()
+            && has_earlier_membership
+            && self.erased_epoch == self.confirmed_epoch.saturating_sub(1)
+            && is_rule_enabled!(RepeatLossAfterReplies)
+    }
+
     /// Gives `snapshot` of this owner the group's `setting`. A removed client learns nothing of the group's present.
     pub fn add_setting(&self, snapshot: &mut Snapshot, setting: TimerSetting) {
         if !snapshot.members.is_empty() {

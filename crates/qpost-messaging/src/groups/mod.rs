@@ -411,6 +411,8 @@ impl Group {
         let is_newest = number > self.newest_epoch || is_repeated_invitation;
         // A writer can have used a key that the owner no longer knows.
         let is_confirmed = recipient_state.confirmed_epoch > self.confirmed_epoch && self.is_reading();
+        // Each writer can have gone on with that key until its own reply, which precedes the epoch after the confirmation.
+        self.has_loss |= is_newest && !is_confirmed && self.has_reported_unknown_key();
         self.confirmed_epoch = self.confirmed_epoch.max(recipient_state.confirmed_epoch);
         // This snapshot can have the key of a later missing epoch, which has stood for that one.
         let is_unreported = is_confirmed || self.missing_epoch >= Some(self.confirmed_epoch);
@@ -458,7 +460,10 @@ impl Group {
                 .for_each(|key| self.writer.escrow.record_key(key, is_released, self.reading_round));
             self.record_setting(TaggedSetting { setting: timer, tag: recipient_state.setting_tag });
             self.record_member_list(list, is_confirmed);
-            if self.membership == Membership::Joined && self.has_unverified_members() {
+            // The last list of a member that the confirmation omits can be the only one with a removal.
+            let is_omitted =
+                is_confirmed && self.membership == Membership::Removed && is_rule_enabled!(ReplyAfterOmission);
+            if is_omitted || (self.membership == Membership::Joined && self.has_unverified_members()) {
                 self.reply = Some(Transmission::Queued);
             }
         } else if is_newest {
@@ -475,6 +480,7 @@ impl Group {
     /// Applies the newest snapshot, which lists this client if it has a `first_epoch`.
     fn update_membership(&mut self, first_epoch: Option<u64>, is_repeated_invitation: bool) {
         let has_answered = self.membership == Membership::Left && self.reply.is_some();
+        let was_removed = self.membership == Membership::Removed;
         self.has_returned =
             (self.has_returned || has_answered) && first_epoch.is_some_and(|first| first <= self.newest_epoch);
         self.membership = match (self.membership, first_epoch) {
@@ -494,6 +500,7 @@ impl Group {
             // The reply that this client has left can have expired unread.
             Membership::Left if first_epoch.is_some() => self.reply.and(Some(Transmission::Queued)),
             Membership::Left => self.reply,
+            Membership::Removed if was_removed => self.reply,
             _ => None,
         };
     }
@@ -607,7 +614,8 @@ impl Group {
         };
         let (invitation_round, earlier_list) = (self.invitation_round, self.find_earlier_list().cloned());
         let (id, epoch, setting) = (self.id, self.newest_epoch, self.tagged_setting);
-        Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting }
+        let newest_list = self.member_lists.last().filter(|list| !list.members.is_empty()).cloned();
+        Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting, newest_list }
     }
 
     /// Records what became of `submission`, if it carried a notice of this group.
@@ -707,6 +715,7 @@ impl Group {
         self.finish_cell_search(reading);
         self.erase_expired_epochs(reading.first_line);
         self.start_due_epoch(reading, rng);
+        self.apply_newest_lists();
     }
 
     /// Returns whether a cell that follows `start` can have expired. The retention can have been lowered since.

@@ -129,7 +129,6 @@ pub enum Reply {
 
 /// The payload of a cell that carries no message.
 #[derive(Clone, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "no collection has it")]
 pub enum Notice {
     /// From the owner.
     Snapshot(Snapshot),
@@ -150,6 +149,9 @@ pub enum Notice {
         /// The group's setting, unless it has never been changed. It follows `earlier_list`.
         #[serde(skip)]
         setting: Option<TaggedSetting>,
+        /// The list of `epoch`, which a restored owner can lack too. It follows `setting`, if the notice has room for both lists.
+        #[serde(skip)]
+        newest_list: Option<MemberList>,
     },
 }
 
@@ -173,8 +175,8 @@ impl Notice {
         loop {
             let bytes = match &self {
                 Self::Snapshot(snapshot) => encode(&(&self, &snapshot.recipient_state)),
-                Self::Reply { invitation_round, earlier_list, setting, .. } => {
-                    encode(&(&self, invitation_round, earlier_list, setting))
+                Self::Reply { invitation_round, earlier_list, setting, newest_list, .. } => {
+                    encode(&(&self, invitation_round, earlier_list, setting, newest_list))
                 }
             };
             match &mut self {
@@ -187,6 +189,9 @@ impl Notice {
                     if epoch.key.is_some() && exclusion_numbers.contains(&epoch.number) {
                         epochs.insert(index, GroupEpoch { key: None, rounds: 0..0, ..epoch });
                     }
+                }
+                Self::Reply { newest_list: newest_list @ Some(_), .. } if bytes.len() > MAX_NOTICE_BYTES => {
+                    *newest_list = None
                 }
                 _ => return bytes,
             }
@@ -204,8 +209,8 @@ impl Notice {
             }
             Self::Snapshot(snapshot) => snapshot.recipient_state = decode(rest).ok()?,
             Self::Reply { .. } if rest.is_empty() => {}
-            Self::Reply { invitation_round, earlier_list, setting, .. } => {
-                (*invitation_round, *earlier_list, *setting) = decode(rest).ok()?
+            Self::Reply { invitation_round, earlier_list, setting, newest_list, .. } => {
+                (*invitation_round, *earlier_list, *setting, *newest_list) = decode(rest).ok()?
             }
         }
         Some(notice).filter(|notice| !matches!(notice, Self::Snapshot(snapshot) if !snapshot.is_well_formed()))

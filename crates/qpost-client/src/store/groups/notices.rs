@@ -72,19 +72,19 @@ impl Transaction<'_> {
     pub(in crate::store) fn record_notice(&mut self, sender: ClientId, bytes: &[u8], row: u64) -> Result<()> {
         match Notice::from_bytes(bytes) {
             Some(Notice::Snapshot(snapshot)) => self.record_snapshot(sender, snapshot, row),
-            Some(Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting }) => {
-                self.update_groups(|records, local_id, group| {
+            Some(Notice::Reply { id, epoch, reply, invitation_round, earlier_list, setting, newest_list }) => self
+                .update_groups(|records, local_id, group| {
                     if group.id == id {
                         let own_setting = records.get_timer_setting(local_id)?;
                         group.handle_reply(sender, (epoch, invitation_round), reply);
                         earlier_list.iter().for_each(|list| group.handle_earlier_list(sender, list));
+                        newest_list.iter().for_each(|list| group.handle_newest_list(list.clone()));
                         setting
                             .into_iter()
                             .for_each(|setting| group.handle_reply_setting(sender, setting, own_setting));
                     }
                     Ok(())
-                })
-            }
+                }),
             None => Ok(()),
         }
     }

@@ -272,6 +272,7 @@ fn reported_lifetime_applies_to_the_text_that_waits_for_its_confirmation() {
         reply: Reply::Joined,
         invitation_round: 0,
         earlier_list: None,
+        newest_list: None,
         setting,
     };
     let id = owner.update(|records| {

@@ -44,12 +44,14 @@ impl Stream {
 pub struct ShownText {
     pub index: usize,
     pub missing_count: u64,
+    /// Whether only the timeout has ended the wait for its predecessor.
+    pub is_timed_out: bool,
 }
 
 /// A clone is a backup.
 #[derive(Clone)]
 pub struct Client {
-    id: ClientId,
+    pub id: ClientId,
     pub group: Option<Group>,
     conversation: Conversation,
     run_tag: u32,
@@ -59,10 +61,12 @@ pub struct Client {
     /// The texts that have left `outbox`, and wait for their release, each with the round in which it was held, or the number of the newest epoch if that was higher.
     pub held_indices: BTreeMap<usize, Round>,
     pub inbox: Vec<ShownText>,
-    /// The texts with a cell that follows the start of an epoch in which their writer is excluded.
-    pub rejected_indices: BTreeSet<usize>,
-    /// The texts that it has rejected as a resend of a lost row after its own removal, or although their writer is present.
-    pub excluded_indices: BTreeSet<usize>,
+    /// The texts with a cell that follows the start of its newest epoch, which excludes their writer, each with the first such epoch.
+    pub rejected_indices: BTreeMap<usize, u64>,
+    /// The texts with a cell that it has opened and rejected, each with the first later epoch in which it knows no right of that writer.
+    pub rejection_epochs: BTreeMap<usize, u64>,
+    /// Those of them whose rejection has caused a notice of loss. That notice counts for no other text.
+    pub reported_indices: BTreeSet<usize>,
     /// The round of each notice of loss.
     pub loss_rounds: Vec<Round>,
     /// The texts that had a part in a line or a cell that has expired unread.
@@ -101,8 +105,9 @@ impl Client {
             outbox: BTreeMap::new(),
             held_indices: BTreeMap::new(),
             inbox: Vec::new(),
-            rejected_indices: BTreeSet::new(),
-            excluded_indices: BTreeSet::new(),
+            rejected_indices: BTreeMap::new(),
+            rejection_epochs: BTreeMap::new(),
+            reported_indices: BTreeSet::new(),
             loss_rounds: Vec::new(),
             expired_indices: BTreeSet::new(),
             lists: BTreeMap::new(),
@@ -315,7 +320,7 @@ impl Client {
         for (id, cell) in network.rows.iter().skip(group.get_newest_start().row_count as usize) {
             let is_excluded = !group.list_writers().contains(&id.client);
             if let (true, Cell::Group { texts, .. }) = (is_excluded, cell) {
-                self.rejected_indices.extend(texts);
+                texts.iter().for_each(|&index| _ = self.rejected_indices.entry(index).or_insert(group.newest_epoch));
             }
         }
         let transitions = self.conversation.outgoing.requeue_expired_parts(reading.first_row);
@@ -365,10 +370,11 @@ impl Client {
                         group.handle_undecrypted_cell(OWNER, last_row);
                     }
                 }
-                (Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }, group) => {
+                (Notice::Reply { epoch, reply, invitation_round, earlier_list, newest_list, .. }, group) => {
                     self.replies.insert((*sender, epoch));
                     earlier_list.iter().for_each(|list| group.as_mut().unwrap().handle_earlier_list(*sender, list));
-                    group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply)
+                    group.as_mut().unwrap().handle_reply(*sender, (epoch, invitation_round), reply);
+                    newest_list.into_iter().for_each(|list| group.as_mut().unwrap().handle_newest_list(list));
                 }
             }
         }
@@ -410,18 +416,13 @@ impl Client {
                     cell.iter().for_each(|_| self.conversation.outgoing.record_group_row(id, row));
                     continue;
                 }
-                let epochs = group.epochs.values().map(|known| &known.epoch);
-                let mut later_epochs =
-                    epochs.skip_while(|epoch| epoch.key.as_ref().map(Secret::expose_bytes) != Some(key));
-                let follows_own_removal = later_epochs
-                    .find(|epoch| !epoch.writers.contains(&writer))
-                    .is_some_and(|epoch| epoch.writers.is_empty())
-                    && texts.iter().all(|index| network.lost_texts.contains(index));
-                has_loss |= matches!(cell, Some(OpenedCell::Rejected { is_lost: true }));
-                if matches!(cell, Some(OpenedCell::Rejected { .. }))
-                    && (follows_own_removal || group.list_writers().contains(&writer))
-                {
-                    self.excluded_indices.extend(texts);
+                if let Some(OpenedCell::Rejected { is_lost }) = cell {
+                    let epochs = group.epochs.values().map(|known| &known.epoch);
+                    let mut later_epochs =
+                        epochs.skip_while(|epoch| epoch.key.as_ref().map(Secret::expose_bytes) != Some(key));
+                    let exclusion = later_epochs.find(|epoch| !epoch.writers.contains(&writer)).unwrap();
+                    self.rejection_epochs.extend(texts.iter().map(|&index| (index, exclusion.number)));
+                    self.reported_indices.extend(texts.iter().filter(|_| is_lost));
                 }
                 if let Some(OpenedCell::Accepted { payload, first_sequence, omissions, latest_text }) = cell {
                     group.forward_omission(id, latest_text);
@@ -445,12 +446,21 @@ impl Client {
             let get_row = |&line: &u64| network.commits.get(line as usize).map_or(0, |Commit { rows, .. }| rows.start);
             let lowest_pending_row =
                 stream.unread_lines.first().map(get_row).into_iter().chain(stream.unread_cells.keys().copied()).min();
-            let retention_rounds = if stream.expired_index.is_some() { network.retention_rounds } else { u64::MAX };
-            let watermark = Watermark { round, retention_rounds, lowest_pending_row, lowest_scheduled_row: None };
-            let watermark = Some(group.adjust_watermark(writer, watermark));
+            let create_watermark = |retention_rounds| {
+                let watermark = Watermark { round, retention_rounds, lowest_pending_row, lowest_scheduled_row: None };
+                Some(group.adjust_watermark(writer, watermark))
+            };
+            let watermark = create_watermark(u64::MAX);
             stream.incoming.pass_earlier_membership(watermark, group.find_earlier_membership_end(writer));
-            let (messages, actions) = stream.incoming.poll_group_messages(watermark);
-            for message in messages {
+            let (mut messages, mut actions) = stream.incoming.poll_group_messages(watermark);
+            let timeout_position = messages.len();
+            if stream.expired_index.is_some() {
+                let (late_messages, late_actions) =
+                    stream.incoming.poll_group_messages(create_watermark(network.retention_rounds));
+                messages.extend(late_messages);
+                actions.extend(late_actions);
+            }
+            for (position, message) in messages.into_iter().enumerate() {
                 let bytes = Vec::from_iter(stream.chunks.remove(&message.chunks).unwrap().into_values().flatten());
                 let sender = qpost_protocol::contact::Contact { id: writer, name: String::new(), message_key: [0; 32] };
                 let text = group
@@ -459,7 +469,8 @@ impl Client {
                     .unwrap();
                 let index = text.split(' ').next().unwrap().parse().unwrap();
                 stream.expired_index.take_if(|expired_index| *expired_index < index);
-                self.inbox.push(ShownText { index, missing_count: message.missing_count });
+                let is_timed_out = position >= timeout_position && message.missing_count > 0;
+                self.inbox.push(ShownText { index, missing_count: message.missing_count, is_timed_out });
             }
             stream.apply_actions(actions);
         }

@@ -242,22 +242,31 @@ fn list_held_texts_after_absence(removal_count: u64, is_added_again: bool) -> Ve
     list_held_texts_after_search(&mut writer, &mut conversation, 5 << 20)
 }
 
-/// Returns the held texts of `writer` in `round`, after a search for its own cells that finds no further one.
+/// Returns the held texts of `writer` in `round`, after a search for its own cells that finds no further one. Only a text that was
+/// submitted by the round of an exclusion may wait for that search.
 fn list_held_texts_after_search(writer: &mut Group, conversation: &mut Conversation, round: Round) -> Vec<u64> {
+    let early_ids = writer.list_held_texts(&conversation.outgoing, round);
     writer.update_audiences(&mut conversation.outgoing);
     writer.poll_own_lines(&create_reading(round));
     writer.finish_cell_search(&create_reading(round));
-    writer.list_held_texts(&conversation.outgoing, round)
+    let held_ids = writer.list_held_texts(&conversation.outgoing, round);
+    let is_late = |id| held_ids.contains(&id) && !early_ids.contains(&id);
+    for text in conversation.outgoing.iter_group_texts().filter(|text| text.outbox_id.is_some_and(is_late)) {
+        let exclusion = writer.find_preceding_exclusion(&text).unwrap();
+        assert!(*text.rounds.end() <= exclusion.number, "text {:?} is held only after the search", text.outbox_id);
+    }
+    held_ids
 }
 
 fn deliver_reply(member: &mut Group, owner: &mut Group) {
-    let Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }) =
+    let Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, newest_list, .. }) =
         Notice::from_bytes(&member.poll_reply(SUBMISSION).into_bytes())
     else {
         panic!("the reply is malformed")
     };
     owner.handle_reply(member.own_id, (epoch, invitation_round), reply);
     earlier_list.iter().for_each(|list| owner.handle_earlier_list(member.own_id, list));
+    newest_list.into_iter().for_each(|list| owner.handle_newest_list(list));
 }
 
 #[test]
@@ -483,7 +492,8 @@ fn fuzz_notices_of_a_deviating_owner_cause_no_panic_and_no_membership() {
                 group.open_entries(ClientId(0), &[Entry::default()], 0..=9);
                 group.poll_permit(&Outgoing::default(), 9, None, &Default::default());
             }
-            Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, .. }) => {
+            Some(Notice::Reply { epoch, reply, invitation_round, earlier_list, newest_list, .. }) => {
+                newest_list.into_iter().for_each(|list| owner.clone().handle_newest_list(list));
                 earlier_list.iter().for_each(|list| owner.clone().handle_earlier_list(ClientId(1), list));
                 owner.clone().handle_reply(ClientId(1), (epoch, invitation_round), reply)
             }

@@ -10,7 +10,6 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use rand::RngExt;
 
-use super::super::confirmation::ReplyWait;
 use super::client::{Client, OWNER};
 use super::*;
 use crate::{MessageState, REMOVED_RULE, Rule};
@@ -266,14 +265,22 @@ impl Model {
 
     fn add_member(&mut self, id: ClientId, is_writer: bool) {
         let is_held = self.network.revoked_ids.contains(id) || self.clients[0].blocked_ids.contains(&id);
+        let owner = self.get_owner_group();
+        // Making a writer that has joined read-only is no invitation, and so cancels no earlier removal.
+        let is_demotion = !is_writer
+            && owner.has_joined(id)
+            && owner.list_members().iter().any(|member| member.id == id && member.is_writer);
         if !is_held && self.request_change(Change::Add { id, is_writer }) {
             self.log_event(format!("add {id}, is_writer={is_writer}"));
+            self.changed_ids.insert(id);
+            self.disrupted_ids.extend((!is_writer).then_some(id));
+            if is_demotion {
+                return;
+            }
             [&mut self.stranger_ids, &mut self.excluded_ids, &mut self.removed_ids]
                 .into_iter()
                 .for_each(|ids| _ = ids.remove(&id));
-            self.changed_ids.insert(id);
             self.addition_rounds.insert(id, self.network.round);
-            self.disrupted_ids.extend((!is_writer).then_some(id));
         }
     }
 
@@ -518,36 +525,44 @@ impl Model {
 
     fn read_replies(&mut self, id: ClientId, has_faults: bool) {
         let (client, network, rng) = (&mut self.clients[id.0 as usize], &self.network, &mut self.rng);
-        let is_closing_unverified = client.group.as_ref().is_some_and(|group| {
-            group.is_owned() && group.membership == Membership::Left && group.is_awaiting_replies()
-        });
-        let collection_epoch = client
-            .group
-            .as_ref()
-            .filter(|group| group.is_owned() && group.is_collecting_lists())
-            .map(|group| group.newest_epoch);
-        client.read_mailbox(network, rng);
+        let collecting_owner = client.group.as_ref().filter(|group| group.is_owned() && group.is_collecting_lists());
+        let collection_epoch = collecting_owner.map(|group| group.newest_epoch);
         let first_wait_epoch =
             collection_epoch.map_or(0, |number| self.first_wait_epochs.get(&number).copied().unwrap_or(number));
-        if let Some(group) =
-            client.group.as_ref().filter(|group| collection_epoch.is_some() && group.is_collecting_lists())
-        {
+        let has_replied = |client: &Client, id| {
+            id == OWNER || client.replies.range((id, first_wait_epoch)..=(id, u64::MAX)).next().is_some()
+        };
+        // The shortest timeout is half of the retention.
+        let is_closing_unverified = collecting_owner.is_some_and(|group| {
+            group.membership == Membership::Left
+                && first_wait_epoch + network.retention_rounds / 2 <= network.round
+                && !group.members.iter().all(|member| has_replied(client, member.id))
+        });
+        // Only the end of its epoch, or the expiry of its first row, renews a wait.
+        let has_wait_ended = collecting_owner.is_some_and(|group| {
+            group.epochs.get(&group.newest_epoch).is_none_or(|KnownEpoch { epoch, .. }| {
+                let restarts = network.rollbacks.iter().filter(|size| size.lineage > epoch.start.lineage);
+                let start_row = restarts.map(|size| size.row_count).fold(epoch.start.row_count, u64::min);
+                epoch.rounds.end <= network.round
+                    || epoch.start.line_count < network.get_first_line()
+                    || start_row < network.get_first_row()
+            })
+        });
+        client.read_mailbox(network, rng);
+        if let Some(group) = client.group.as_ref().filter(|group| has_wait_ended && group.is_collecting_lists()) {
             self.first_wait_epochs.insert(group.newest_epoch, first_wait_epoch);
         }
         // The member to which the owner has just given a key, without its reply or the user's decision.
         let silent_id = collection_epoch.filter(|number| !self.skipped_epochs.contains(number)).and_then(|number| {
             let group =
                 client.group.as_ref().filter(|group| group.newest_epoch > number && group.confirmed_epoch == number)?;
-            let has_replied =
-                |id| id == OWNER || client.replies.range((id, first_wait_epoch)..=(id, u64::MAX)).next().is_some();
             group
                 .members
                 .iter()
-                .find(|member| member.first_epoch <= number && !has_replied(member.id))
+                .find(|member| member.first_epoch <= number && !has_replied(client, member.id))
                 .map(|member| member.id)
         });
-        let ownership = client.group.as_ref().and_then(|group| group.ownership.as_ref());
-        if is_closing_unverified && ownership.is_some_and(|ownership| ownership.reply_wait == ReplyWait::TimedOut) {
+        if is_closing_unverified {
             let held_now = client.held_indices.iter().filter(|&(_, &round)| round >= network.round);
             self.unverified_texts.extend(held_now.map(|(&index, _)| index));
         }
@@ -720,12 +735,26 @@ impl Model {
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
         // A restart can cause a resend that follows the reader's own removal.
-        let is_excluded = client.excluded_indices.contains(&index) && !self.network.rollbacks.is_empty();
+        let is_removal = |number| self.epochs[number].0.iter().all(|member| member.id != client.id);
+        let is_excluded =
+            self.network.lost_texts.contains(&index) && client.rejection_epochs.get(&index).is_some_and(is_removal);
         // A restored writer can lack a text that it had to resend.
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
             || keys.contains(&false)
             || is_excluded
             || client.expired_indices.contains(&index)
+    }
+
+    /// Returns whether a restored owner has confirmed a list in epoch `number` or later, and can thus lack that epoch or an earlier writer.
+    fn has_confirmation_since(&self, number: u64) -> bool {
+        self.confirmed_epochs.range(number..u64::MAX).next().is_some()
+    }
+
+    /// Returns whether `client` has rejected the text with `index` for an exclusion of which no owner can tell its writer.
+    fn is_rejected_by_unknown_exclusion(&self, client: &Client, index: usize) -> bool {
+        let mut numbers =
+            [&client.rejected_indices, &client.rejection_epochs].into_iter().filter_map(|map| map.get(&index));
+        numbers.any(|&number| self.has_confirmation_since(number))
     }
 
     fn check_inbox(&mut self, id: ClientId, writer: ClientId) {
@@ -755,7 +784,8 @@ impl Model {
                 let Text { stranger_ids, excluded_ids, .. } = &self.texts[other];
                 !(if self.has_confirmed { stranger_ids } else { excluded_ids }).contains(&id)
                     && (!outbox.contains_key(&other)
-                        || client.rejected_indices.contains(&other)
+                        || client.rejected_indices.contains_key(&other)
+                        || self.is_rejected_by_unknown_exclusion(&client, other)
                         || !self.texts[other].reader_ids.contains(&id)
                         || self.is_unavailable(&client, other))
             };
@@ -765,6 +795,8 @@ impl Model {
                 earlier.is_empty() || skipped.iter().any(|&other| self.texts[other].excluded_ids.contains(&id));
             let max_count = if is_newcomer && missing_count > 0 { skipped.len() } else { missing_count };
             self.check_invariant(Invariant::NoFalseGap, text.missing_count <= max_count as u64, describe_case);
+            let follows_expiry = skipped.iter().any(|other| client.expired_indices.contains(other));
+            self.check_invariant(Invariant::NoFalseGap, !text.is_timed_out || follows_expiry, describe_case);
         }
         for (index, (_, state)) in outbox {
             let is_due = state == MessageState::Delivered && self.texts[index].reader_ids.contains(&id);
@@ -774,10 +806,10 @@ impl Model {
             }
             let has_gap = shown.iter().find(|text| text.index > index).is_some_and(|text| text.missing_count > 0);
             let has_notice = has_gap
+                || client.reported_indices.contains(&index)
                 || client.group.as_ref().is_some_and(Group::has_expired_last_key)
                 || client.loss_rounds.last() >= Some(&self.texts[index].round);
-            // A restored owner can lack the removal that has caused a rejection, so the writer cannot learn of it.
-            let is_rejected = client.rejected_indices.contains(&index) && self.restore_rounds.contains_key(&OWNER);
+            let is_rejected = self.is_rejected_by_unknown_exclusion(&client, index);
             let is_excused = has_notice && (is_rejected || self.is_unavailable(&client, index));
             self.check_invariant(Invariant::NoLoss, is_excused, || format!("{id} lacks text {index}"));
         }
@@ -846,6 +878,10 @@ impl Model {
         let may_lose = has_lost_rows || self.changed_ids.contains(&id) || !self.restore_rounds.is_empty();
         let has_no_notice = client.loss_rounds.is_empty() || may_lose;
         self.check_invariant(Invariant::NoFalseGap, has_no_notice, || format!("{id} has a notice"));
+        for index in &client.reported_indices {
+            let has_cause = self.has_confirmation_since(client.rejection_epochs[index] + 1);
+            self.check_invariant(Invariant::NoFalseGap, has_cause, || format!("{id} reports text {index} as lost"));
+        }
         let withholds_nothing = client.count_withheld_messages() == 0 || has_lost_rows || !is_unchanged;
         self.check_invariant(Invariant::NoFalseGap, withholds_nothing, || format!("{id} withholds a text"));
         for (&index, &round) in &client.held_indices {
@@ -886,7 +922,7 @@ fn list_violations_with_deletions(seed: u64, removed_rule: Option<Rule>, deletio
     if !model.violations.is_empty() && removed_rule.is_none() {
         println!("seed {seed}: {:?}\n{}", model.violations, model.describe_run());
     }
-    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing");
+    assert!(model.texts.iter().any(|text| text.is_sent), "seed {seed} has sent nothing:\n{}", model.describe_run());
     model.violations
 }
 
@@ -922,10 +958,23 @@ fn seed_with_a_confirmation_that_omits_a_writer_violates_no_invariant() {
 }
 
 #[test]
-#[should_panic(expected = "L826")]
-fn unexamined_seeds_violate_no_invariant() {
-    let violations = [374115, 375487, 376253, 376488].map(|seed| list_violations(seed, None));
-    assert!(violations.iter().all(BTreeSet::is_empty), "L826: {violations:?}");
+fn seed_with_a_blocked_writer_that_the_owner_knows_only_from_its_reply_violates_no_invariant() {
+    check_seeds([375487].into_iter(), 0.0);
+}
+
+#[test]
+fn seed_with_a_text_after_the_first_notice_of_a_confirmation_violates_no_invariant() {
+    check_seeds([376488].into_iter(), 0.0);
+}
+
+#[test]
+fn seed_with_a_late_list_after_a_change_to_read_only_violates_no_invariant() {
+    check_seeds([374115].into_iter(), 0.0);
+}
+
+#[test]
+fn seed_with_an_exclusion_that_only_one_member_knows_violates_no_invariant() {
+    check_seeds([376253].into_iter(), 0.0);
 }
 
 fn read_seeds(default_range: &str) -> Range<u64> {

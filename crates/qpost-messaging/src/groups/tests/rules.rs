@@ -27,17 +27,16 @@ fn new_member_is_told_only_of_a_text_under_the_old_key_that_follows_its_addition
         let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(10));
         let mut conversation = Conversation::default();
         send_text(&mut writer, &mut conversation, round, 70).unwrap();
-        writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
+        let mut snapshot = deliver_snapshots(&mut owner).unwrap();
+        // A writer that lacks the time of the addition reports any text. S609's test covers the other one.
+        snapshot.recipient_state.addition_times.retain(|_| is_told);
+        writer.handle_snapshot(snapshot, 80);
         writer.update_audiences(&mut conversation.outgoing);
-        let permit = poll_permit(&mut writer, &conversation, 8);
-        assert_eq!(permit.is_some(), is_told, "W305, S609: a cell follows the addition");
-        assert!(permit.as_ref().is_none_or(|permit| permit.key.expose_bytes() == get_key(&owner, 2)));
-        // A writer that lacks the time of the addition reports any text.
-        let omissions =
-            permit.map_or(vec![Omission { epoch: 1, unix_millis: round * 60_000 }], |permit| permit.omissions);
+        let permit = poll_permit(&mut writer, &conversation, 8).expect("W305: no cell follows the addition");
+        assert_eq!(permit.key.expose_bytes(), get_key(&owner, 2));
         let mut newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
         let notices = [(); 2].map(|()| {
-            newcomer.handle_omissions(MEMBER, &omissions);
+            newcomer.handle_omissions(MEMBER, &permit.omissions);
             newcomer.poll_loss()
         });
         assert_eq!(notices, [is_told, false]);
@@ -696,7 +695,11 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 5] = [
+    let mutations: [(Rule, fn()); 9] = [
+        (Rule::ApplyNewestList, blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told),
+        (Rule::ApplyNewestList, restored_owner_repeats_a_removal_in_the_reply_of_a_later_member),
+        (Rule::ReplyAfterOmission, later_member_that_a_confirmation_omits_reports_a_removal),
+        (Rule::RepeatLossAfterReplies, notice_of_a_confirmation_is_repeated_once_all_writers_have_replied),
         (Rule::ForwardOmission, owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addition),
         (Rule::CollectMemberLists, restored_owner_writes_only_after_a_reply_has_restored_a_removal),
         (Rule::RefuseRemovedMember, writer_that_misses_the_timeout_of_a_confirmation_uses_no_key_of_a_removed_member),
@@ -857,26 +860,26 @@ fn owner_from_a_backup_of_release_0_4_0_asks_its_user_about_a_setting_without_a_
 }
 
 /// Returns the omissions that a writer sends for a text of `round`. Client 2 is added in round 2, and client 3 in round 4.
-fn list_omissions_after_two_additions(round: Round) -> Vec<Omission> {
+fn list_omissions_after_two_additions(round: Round) -> Option<Vec<Omission>> {
     let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(41));
     let mut conversation = Conversation::default();
     send_text(&mut writer, &mut conversation, round, 70).unwrap();
     apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
     writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 80);
     writer.update_audiences(&mut conversation.outgoing);
-    poll_permit(&mut writer, &conversation, 8).map(|permit| permit.omissions).unwrap_or_default()
+    poll_permit(&mut writer, &conversation, 8).map(|permit| permit.omissions)
 }
 
 #[test]
 fn newcomer_learns_no_time_of_a_text_from_before_its_addition() {
-    assert!(list_omissions_after_two_additions(1).is_empty(), "S609");
+    assert!(list_omissions_after_two_additions(1).is_none(), "S609");
 }
 
 /// Client 2 must be told of the text, and client 3 reads the same cell.
 #[test]
 #[should_panic(expected = "S609")]
 fn second_newcomer_learns_no_time_of_a_text_between_both_additions() {
-    assert!(list_omissions_after_two_additions(3).is_empty(), "S609");
+    assert!(list_omissions_after_two_additions(3).unwrap_or_default().is_empty(), "S609");
 }
 
 /// The writer could not decrypt the removal, and asks for a snapshot between the confirmation and its epoch.
@@ -1345,4 +1348,120 @@ fn deleted_text_that_was_resent_after_a_restart_is_not_certainly_rejected() {
     writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
     let texts = writer.list_rejected_deleted_texts(&conversation.outgoing);
     assert_eq!(Vec::from_iter(texts.iter().map(|text| text.is_certain)), [false]);
+}
+
+const NEWCOMER: ClientId = ClientId(3);
+
+/// Returns a restored owner that needs a confirmation, and the members 1 to 3. Its original has added client 3 in round 3, and has then
+/// removed client 2. Member 1 has read the addition if `is_addition_read`, and only client 3 has read the removal.
+fn restore_owner_before_addition(is_addition_read: bool) -> (Group, [Group; 3]) {
+    let (mut original, mut member) = create_lagging_member(&mut Rng::seed_from_u64(66));
+    let join_group = |owner: &mut Group, id| {
+        let mut member = Group::from_snapshot(id, ClientId(0), take_snapshot(owner, id)).unwrap();
+        member.accept_invitation();
+        member
+    };
+    let (other, mut restored) = (join_group(&mut original, OTHER), original.clone());
+    apply_change(&mut original, Change::Add { id: NEWCOMER, is_writer: true }, 3);
+    if is_addition_read {
+        apply_snapshots(&mut original, std::slice::from_mut(&mut member));
+    }
+    apply_change(&mut original, Change::Remove(OTHER), 4);
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 8);
+    (restored, [member, other, join_group(&mut original, NEWCOMER)])
+}
+
+#[test]
+fn blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told() {
+    for is_forged in [false, true] {
+        let (mut owner, [_, _, mut newcomer]) = restore_owner_before_addition(false);
+        newcomer.member_lists[0].tag[0] ^= u8::from(is_forged);
+        deliver_reply(&mut newcomer, &mut owner);
+        owner.handle_blocked_client(NEWCOMER);
+        owner.confirm_members().unwrap();
+        apply_reading(&mut owner, 10);
+        assert_eq!(owner.is_removed_writer(NEWCOMER), !is_forged, "L826");
+    }
+}
+
+/// The reply precedes the confirmation, or follows the epoch after that.
+#[test]
+fn restored_owner_repeats_a_removal_in_the_reply_of_a_later_member() {
+    for reply_round in [10, 12] {
+        let (mut owner, mut members) = restore_owner_before_addition(false);
+        owner.confirm_members().unwrap();
+        for round in 10..13 {
+            if round == reply_round {
+                deliver_reply(&mut members[2], &mut owner);
+            }
+            apply_reading(&mut owner, round);
+            apply_snapshots(&mut owner, &mut members[..2]);
+            let is_leaked = can_send_text(&owner, round) && list_member_ids(&owner).contains(&2);
+            assert!(round < reply_round || !is_leaked, "L531: round {round}");
+            members[..2].iter_mut().for_each(|member| deliver_reply(member, &mut owner));
+        }
+        assert!(can_send_text(&owner, 13) && list_member_ids(&owner) == [0, 1], "L531");
+    }
+}
+
+/// The list of member 1 names client 3, which gets two notices of its removal before its reply can leave.
+#[test]
+fn later_member_that_a_confirmation_omits_reports_a_removal() {
+    let (mut owner, mut members) = restore_owner_before_addition(true);
+    members[2].poll_reply(SUBMISSION);
+    owner.confirm_members().unwrap();
+    apply_reading(&mut owner, 10);
+    apply_snapshots(&mut owner, &mut members);
+    members[..2].iter_mut().for_each(|member| deliver_reply(member, &mut owner));
+    apply_reading(&mut owner, 11);
+    apply_snapshots(&mut owner, &mut members);
+    assert!(members[2].membership == Membership::Removed && members[2].is_reply_due(), "L531");
+    deliver_reply(&mut members[2], &mut owner);
+    apply_reading(&mut owner, 12);
+    apply_snapshots(&mut owner, &mut members);
+    assert!(list_member_ids(&owner) == [0, 1] && !members[2].is_reply_due());
+}
+
+/// Client 2 can write under an epoch that the restored owner lacks, until it reads the confirmation.
+#[test]
+fn notice_of_a_confirmation_is_repeated_once_all_writers_have_replied() {
+    let (mut owner, mut members) = confirm_outdated_list(&[]);
+    let notices = [11, 12, 13].map(|round| {
+        let has_loss = poll_loss(&mut members[0], round);
+        members.iter_mut().for_each(|member| deliver_reply(member, &mut owner));
+        apply_change(&mut owner, Change::Add { id: ClientId(round as u32), is_writer: true }, round);
+        apply_snapshots(&mut owner, &mut members);
+        has_loss
+    });
+    assert_eq!(notices, [true, true, false], "L826");
+}
+
+#[test]
+fn reply_of_the_largest_group_fits_one_cell_and_keeps_its_earlier_list() {
+    let (_, [mut member, _]) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    let create_member = |index| Member { id: ClientId(u32::MAX - index), is_writer: true, first_epoch: 1 << 30 };
+    for list in &mut member.member_lists {
+        list.members = (0..=MAX_MEMBERS as u32).map(create_member).collect();
+    }
+    let bytes = member.poll_reply(SUBMISSION).into_bytes();
+    assert!(bytes.len() <= MAX_NOTICE_BYTES);
+    assert!(matches!(Notice::from_bytes(&bytes), Some(Notice::Reply { earlier_list: Some(_), .. })));
+}
+
+/// The exclusion is epoch 3, whose snapshot the writer reads only after it is a writer again.
+#[test]
+fn text_from_after_the_round_of_an_exclusion_is_held_without_a_search() {
+    for change in [Change::Remove(MEMBER), Change::Add { id: MEMBER, is_writer: false }] {
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(67));
+        let mut conversation = Conversation::default();
+        for (round, row_count) in [(2, 30), (4, 41)] {
+            send_text(&mut writer, &mut conversation, round, row_count).unwrap();
+        }
+        apply_change(&mut owner, change, 3);
+        apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 5);
+        writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
+        assert_eq!(writer.list_held_texts(&conversation.outgoing, 6), [4]);
+    }
 }
