@@ -5,7 +5,24 @@ the older. That cannot decrypt the mail since the first restore, and says so. A 
 
 **Cause.** A restored client announces only the key of its own file.
 
-**Not tried.** A backup could list the other key that was announced when it was made. A restored client would then also revive a key that `forget-backups` has withdrawn since, which
-`forgotten_backup_cannot_decrypt_the_session_of_a_later_restore_or_copy` forbids only for a withdrawal before the backup.
+**A failed attempt.** Each backup listed the other announced key, and a restored client announced both. The tester's case then passed on processes. But the thief of the older
+file read all later mail although `forget-backups` had ended that, which `restore_of_a_forgotten_backup_revives_no_other` showed. That leak is worse, so it was undone.
+
+**No fix can serve either file.** A file decrypts later mail for its owner exactly if it does for a thief. Let A be the older backup, and B the newer.
+
+| restored | history that requires access | history that forbids it |
+|---|---|---|
+| B, and A must read | The user makes A and B, and loses the device. | The same, but the user runs `forget-backups` last, because A is stolen. Without a contact, nobody has to be told, and the command needs no network. |
+| A, and B must read | The user makes A and B, exchanges mail, and loses the device. | The device is seized after A. Its thief makes B, and exchanges the same mail. A key that a copy plants must end at the next exchange. |
+
+In each row the restored file, the servers and all contacts have the same state in both histories, so the restored client and its contacts act alike in both. The first row also
+holds with contacts, for a new one that writes while the others are offline.
+
+| considered, not built | why not |
+|---|---|
+| A contact keeps A's key if its latest list has that and the restored client names it | It serves only the first row, and not the tester's case, whose contact never had that key. A contact that has missed a withdrawal would no longer be told by the next message. |
+| The client also sends each withdrawal to itself | It serves only the first row, only within the retention period, and only for new backups. `forget-backups` would need the network, and one whose cell has not left would be undone. |
+
+`client restore` and the manual now say that a restore supersedes the other backups. The client keeps the undecryptable cells, and `client recover` with the first restored file reads them.
 
 **Test.** `second_newest_backup_reads_mail_after_a_restore_of_the_newest` is expected to fail.

@@ -119,6 +119,9 @@ pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
     if find_backup_key_id(&bytes)?.is_some() {
         print_line(LATER_MAIL_DISCLOSURE)?;
     }
+    print_line(
+        "Once this client runs, your other backups no longer decrypt later mail. Keep this file, and make a new backup.",
+    )?;
     print_line(format!(
         "Restored. Start the client with either --socks5 ADDRESS or --no-proxy: qpost client run --dir {}",
         directory.display()

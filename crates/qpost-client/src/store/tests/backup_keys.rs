@@ -516,3 +516,20 @@ fn second_newest_backup_reads_mail_after_a_restore_of_the_newest() {
     assert_eq!(newer_text, "report");
     assert_eq!(older_text, "report", "L801");
 }
+
+/// The restored client and its contact have the same inputs as without the withdrawal.
+#[test]
+fn restore_of_a_forgotten_backup_revives_no_other() {
+    let (alice, bob) = create_answered_pair();
+    let [stolen_backup, backup] = [(); 2].map(|()| bob.write_backup());
+    bob.forget_backups();
+    exchange_cells(&alice, &bob, 1..10);
+    let bob = restore_from_backup(&backup, 7);
+    exchange_cells(&alice, &bob, 10..40);
+    let carol = Party::create(2);
+    for sender in [&alice, &carol] {
+        (20..23).for_each(|index| advance_ratchets(sender, &bob, 2 * index));
+        let cell = sender.send_message(&bob, "report", 50);
+        assert_eq!([&backup, &stolen_backup].map(|backup| bob.is_wrapped_for(backup, sender, &cell)), [true, false]);
+    }
+}
