@@ -83,8 +83,7 @@ pub fn attach_database_mirror(
         [Ok(_), _] => {
             if let Err(error) = file.rebuild_database_mirror() {
                 // A user could copy an empty or outdated mirror over the store.
-                if disk.remove_file(DATABASE_MIRROR_FILE).is_err() && file.read_authentic_page(&*file.mirror, 0).is_ok()
-                {
+                if disk.remove_file(DATABASE_MIRROR_FILE).is_err() && !file.lacks_mirror_header() {
                     let message = format!(
                         "the file is only read until you stop the client and remove the outdated {DATABASE_MIRROR_FILE} ({error})"
                     );
@@ -170,6 +169,12 @@ impl MirroredFile {
         let mut page = vec![0; length];
         copy.read_at(offset, &mut page)?;
         is_authentic_page(&self.key, offset, &page).then_some(page).ok_or_else(|| create_damaged_page_error(index))
+    }
+
+    /// Returns whether the mirror is known to have no authentic header. Any other read error can be transient.
+    fn lacks_mirror_header(&self) -> bool {
+        let result = self.read_authentic_page(&*self.mirror, 0);
+        result.is_err_and(|error| matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof))
     }
 
     /// Reads every record of the primary and tries a commit, without a write to the file.

@@ -223,3 +223,17 @@ fn database_accepts_no_write_while_its_outdated_mirror_is_immutable() {
     let error = file.write_at(4096, b"write").expect_err("L735: copying the mirror would undo this write");
     assert!(error.to_string().contains("outdated"), "{error}");
 }
+
+#[test]
+fn database_accepts_no_write_while_its_immutable_mirror_is_unreadable() {
+    let (disk, mirror_name) = (create_mirrored_disk(), format!("{DATABASE_FILE}.mirror"));
+    disk.set_unreadable_offset(&mirror_name, 0);
+    let environment = Environment::from_disk(Arc::new(ReadOnlyDisk(disk.clone())));
+    let (primary, key) = (disk.open_file(DATABASE_FILE).unwrap(), create_key_ring(1).derive_keys("pages"));
+    let newer_disk = create_mirrored_disk();
+    replace_text(&open_store(newer_disk.clone(), 1), 0).unwrap();
+    primary.write_at(0, &newer_disk.read_file(DATABASE_FILE).unwrap().unwrap()).unwrap();
+    let file = mirror::attach_database_mirror(&environment, primary, key).unwrap();
+    let error = file.write_at(4096, b"write").expect_err("L855: the read error of the mirror can be transient");
+    assert!(error.to_string().contains("outdated"), "{error}");
+}
