@@ -192,13 +192,15 @@ impl SettingHistory {
     }
 
     /// Returns the setting with the longest lifetime among those that the conversation can have had at `unix_millis`. One is certain
-    /// after both its start and its stated time, because a fast clock can also have dated its setter's earlier messages.
+    /// after both its start and its stated time, because a fast clock can also have dated its setter's earlier messages. It is possible
+    /// from its start, or from the beginning of the second that it states.
     pub fn find_longest_setting(&self, unix_millis: u64) -> Option<TimerSetting> {
-        let compare_times = |&(setting, start): &(TimerSetting, Option<u64>)| {
-            [setting.get_stated_millis(), start.unwrap_or(u64::MAX)].map(|millis| millis <= unix_millis)
-        };
-        let index = self.0.iter().rposition(|entry| compare_times(entry) == [true; 2])?;
-        let entries = self.0[index..].iter().filter(|entry| compare_times(entry).contains(&true));
+        let has_started = |start: Option<u64>| start.unwrap_or(u64::MAX) <= unix_millis;
+        let index =
+            self.0.iter().rposition(|&(setting, start)| has_started(start) && setting.version < unix_millis / 1000)?;
+        let entries = self.0[index..]
+            .iter()
+            .filter(|&&(setting, start)| has_started(start) || setting.version <= unix_millis / 1000);
         let settings = entries.map(|&(setting, _)| setting);
         settings.max_by_key(|setting| setting.get_lifetime_rank())
     }

@@ -245,3 +245,88 @@ fn owner_adopts_no_lifetime_from_the_text_of_a_member_whether_or_not_it_is_resto
         assert_eq!(run_call(parties[0].client.get_lifetime_seconds(group.id)), None, "S629: {restore_minute:?}");
     }
 }
+
+#[test]
+fn text_in_the_second_of_the_end_of_a_lifetime_stays() {
+    for (offset_millis, expected) in [(-200, Some(60)), (900, None), (1100, None)] {
+        let (alice, bob) = create_online_pair();
+        let end_unix_millis = Clock::from_system().get_unix_millis().next_multiple_of(1000) + 30_000;
+        let send_text = |from: &Party, to: &Party, offset_millis, lifetime: Option<Option<u32>>| {
+            from.update(|records| {
+                records.unix_millis = end_unix_millis.saturating_add_signed(offset_millis);
+                records.local_unix_millis = records.unix_millis;
+                lifetime.map_or(Ok(()), |seconds| records.change_timer_setting(to.contact.id, seconds))?;
+                records.queue_message(to.contact.clone(), "text".into(), &CompressedContent::from_text("text"))
+            });
+            from.submit_cell(100, DELIVERED).unwrap()
+        };
+        let notices =
+            [(-20_000, Some(60)), (100, None)].map(|(millis, seconds)| send_text(&alice, &bob, millis, Some(seconds)));
+        alice.receive_cell(&bob, &send_text(&bob, &alice, offset_millis, None), None);
+        bob.receive_cell(&alice, &notices[0], Some(101));
+        bob.receive_cell(&alice, &notices[1], None);
+        let lifetimes = [alice.list_lifetimes(&bob)[3], bob.list_lifetimes(&alice)[1]];
+        assert_eq!(lifetimes, [expected; 2], "L851: offset_millis is {offset_millis}");
+    }
+}
+
+/// The restore has lost the change. Only a text that was written before the restore and read after it can get that.
+#[test]
+fn text_that_has_missed_a_change_disappears_at_its_restored_setter() {
+    for (restore_minute, has_timed_out, expected) in [(0, false, Some(60)), (0, true, None), (-7, false, None)] {
+        let (alice, bob) = create_online_pair();
+        let backup = alice.write_backup();
+        alice.change_setting_offline(bob.contact.id, Some(60), [10, 0]);
+        let (notice, content) = (alice.send_message(&bob, "notice", 100), CompressedContent::from_text("text"));
+        bob.update_at([-5; 2], |records| {
+            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
+        });
+        let cell = bob.submit_cell(95, DELIVERED).unwrap();
+        bob.receive_cell(&alice, &notice, None);
+        assert_eq!(bob.list_lifetimes(&alice)[1], Some(60));
+        let (disk, clock) = (MemoryDisk::new(), Clock::from_system().with_offset(60_000 * restore_minute));
+        let environment = Environment { clock, ..create_environment(&disk, 7) };
+        crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
+        let alice = Party::open(disk, 8);
+        alice.receive_cell(&bob, &cell, None);
+        for round in [100, 2000].into_iter().filter(|_| has_timed_out) {
+            alice.update(|records| {
+                records.expire_backup_secret(Watermark { round, ..UnreadSender(None).get_watermark(bob.contact.id) })
+            });
+        }
+        assert!(!transfer_cells(&bob, &alice, 101..130).is_empty());
+        assert_eq!(alice.list_lifetimes(&bob)[1], expected, "S852: {restore_minute}, has_timed_out is {has_timed_out}");
+    }
+}
+
+#[test]
+fn cancelled_change_that_another_has_superseded_erases_no_text_of_the_contact() {
+    for (cancelled_count, expected) in [(0, Some(10)), (1, Some(10)), (2, None)] {
+        let (alice, bob) = create_online_pair();
+        let online_unix_millis = Clock::from_system().get_unix_millis();
+        let set_time = |records: &mut Transaction, minute: i64| {
+            records.unix_millis = online_unix_millis.saturating_add_signed(60_000 * minute);
+            records.local_unix_millis = records.unix_millis;
+            records.boot_time = Some(BootTime { boot_id: 1, uptime_millis: 60_000 * (100 + minute) as u64 });
+        };
+        let queue_text = |from: &Party, to: &Party, minute, lifetime: Option<Option<u32>>| {
+            let text = lifetime.map_or("text".to_owned(), crate::erasure::format_notice);
+            from.update(|records| {
+                set_time(records, minute);
+                lifetime.map_or(Ok(()), |seconds| records.change_timer_setting(to.contact.id, seconds))?;
+                records.queue_message(to.contact.clone(), text.clone(), &CompressedContent::from_text(&text)).map(drop)
+            });
+        };
+        queue_text(&alice, &bob, -10, Some(Some(10)));
+        queue_text(&alice, &bob, -9, None);
+        queue_text(&bob, &alice, -5, None);
+        queue_text(&alice, &bob, -2, Some(None));
+        (0..cancelled_count).for_each(|id| _ = run_call(alice.client.cancel_message(id)));
+        alice.update(|records| {
+            set_time(records, 0);
+            records.date_settings(100)
+        });
+        alice.receive_cell(&bob, &bob.submit_cell(95, DELIVERED).unwrap(), None);
+        assert_eq!(alice.list_lifetimes(&bob).pop(), Some(expected), "L850: cancelled_count is {cancelled_count}");
+    }
+}
