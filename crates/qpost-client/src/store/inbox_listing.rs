@@ -40,13 +40,16 @@ pub struct InboxFilter {
     /// Whether the listing starts no timer, because its caller reports the messages that it shows.
     #[serde(rename = "peek")]
     pub is_peek: bool,
+    /// Whether the caller is a follower although `start_index` is 0. An unblocking then lists each hidden message again.
+    #[serde(rename = "follow")]
+    pub is_follower: bool,
 }
 
 /// The messages that a filter selects.
 pub struct InboxListing {
     /// Those that no block hides, in reading order.
     pub messages: Vec<InboxMessage>,
-    /// The sender and the index of each other one that precedes the last of those, in descending order.
+    /// The sender and the index of each other one, in descending order. Without `is_follower`, only those before the last of `messages`.
     pub(super) hidden_messages: Vec<(ClientId, u64)>,
 }
 
@@ -104,7 +107,7 @@ impl<Raw: Readable> Records<Raw> {
                 || self.get(INBOX_GROUPS, (record.index, 0, 0))?.is_some()
             {
                 messages.push(self.load_inbox_message(record)?);
-            } else if !messages.is_empty() {
+            } else if !messages.is_empty() || filter.is_follower {
                 hidden_messages.push((record.from_id, record.index));
             }
         }

@@ -104,11 +104,11 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     /// Returns by peer the first hidden index that `listing` passes, unless [`FIRST_HIDDEN_INDICES`] covers it. A listing from
-    /// index 0 need not be a follower's, so it counts only for the messages that were never listed.
+    /// index 0 need not be a follower's, so without `is_follower` it counts only for the messages that were never listed.
     fn find_passed_indices(&self, filter: &InboxFilter, listing: &InboxListing) -> Result<BTreeMap<ClientId, u64>> {
         let mut indices = BTreeMap::new();
         for &(peer, index) in &listing.hidden_messages {
-            if (filter.start_index > 0 || index >= self.get_listed_end_index(Some(peer))?)
+            if (filter.start_index > 0 || filter.is_follower || index >= self.get_listed_end_index(Some(peer))?)
                 && self.get(FIRST_HIDDEN_INDICES, (peer.0.into(), 0, 0))?.is_none_or(|first| index < first)
             {
                 indices.insert(peer, index);
@@ -202,15 +202,18 @@ impl Transaction<'_> {
                 id,
                 IdleScope::Neighbors(Vec::new()),
                 |records, Peer { contact, conversation, .. }| {
-                    let (messages, actions) = conversation.poll_messages(unread_cells.get_watermark(id));
-                    for message in messages {
-                        records.append_to_inbox(secret, contact, is_revoked(id)?, message, conversation)?;
+                    let (watermark, mut is_first_poll) = (unread_cells.get_watermark(id), true);
+                    // A shown message can have a duplicate for which others wait.
+                    while conversation.incoming.complete_duplicates(|chunks| records.is_duplicate(id, id, chunks))?
+                        | std::mem::take(&mut is_first_poll)
+                    {
+                        let (messages, actions) = conversation.poll_messages(watermark);
+                        for message in messages {
+                            records.append_to_inbox(secret, contact, is_revoked(id)?, message, conversation)?;
+                        }
+                        records.apply_actions(id, actions)?;
                     }
-                    records.apply_file_actions(
-                        id,
-                        conversation.files.incoming.poll_files(unread_cells.get_watermark(id)),
-                    )?;
-                    records.apply_actions(id, actions)
+                    records.apply_file_actions(id, conversation.files.incoming.poll_files(watermark))
                 },
             )?;
         }

@@ -201,3 +201,25 @@ fn no_snapshot_decrypts_a_part_of_the_released_duplicate_of_a_deleted_text() {
     let mut snapshots = bob.update(|records| records.load_snapshots(alice.contact.id));
     assert!(snapshots.iter_mut().all(|snapshot| snapshot.decrypt_message(&message, &pair_key).is_none()), "S621");
 }
+
+#[test]
+fn text_does_not_wait_for_the_other_parts_of_a_released_duplicate() {
+    for is_original_late in [false, true] {
+        let (alice, bob) = (Party::create(0), Party::create(1));
+        let text = create_random_text(0, 6000);
+        alice.queue_message(&bob, &text);
+        let first_cell = alice.submit_cell(1, DELIVERED).unwrap();
+        let original = [first_cell, alice.submit_cell(2, CellOutcome::Failed).unwrap()];
+        let alice = Party::open(alice.disk.copy_files(), 7);
+        alice.queue_message(&bob, "second");
+        let mut cells = Vec::from_iter((3..6).filter_map(|round| alice.submit_cell(round, DELIVERED)));
+        assert_eq!(alice.release_messages(), 1);
+        alice.queue_message(&bob, "third");
+        cells.extend((6..10).filter_map(|round| alice.submit_cell(round, DELIVERED)).skip(1));
+        cells.splice(if is_original_late { cells.len()..cells.len() } else { 0..0 }, original);
+        cells.iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
+        let texts = bob.list_texts();
+        assert!(texts.len() == 3 && texts.contains(&text), "T738: is_original_late is {is_original_late}");
+        assert_eq!(texts[2], "third");
+    }
+}

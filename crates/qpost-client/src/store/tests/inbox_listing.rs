@@ -22,7 +22,7 @@ fn limit_sender_and_unread_filters_combine_and_omit_blocked_contacts() {
             from: from.into(),
             is_unread,
             limit,
-            is_peek: false,
+            ..InboxFilter::default()
         })))
     };
     assert_eq!(filter_inbox(0, "", false, Some(3)), "bcd");
@@ -200,4 +200,25 @@ fn new_follower_gets_a_hidden_message_that_only_the_follower_of_another_sender_h
     assert_eq!(poll_texts(&alice, &mut second), "b");
     alice.update(|records| records.set_blocked(&bob.contact, false));
     assert_eq!(poll_texts(&alice, &mut second), "a", "L796");
+}
+
+#[test]
+fn follower_that_starts_during_a_block_gets_a_message_that_another_listing_has_returned() {
+    for (filter, has_later_message) in
+        list_follower_filters().into_iter().flat_map(|filter| [(filter.clone(), false), (filter, true)])
+    {
+        let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+        alice.receive_cell(&bob, &bob.send_message(&alice, "a", 0), None);
+        run_call(alice.client.list_inbox(0));
+        alice.update(|records| records.set_blocked(&bob.contact, true));
+        if has_later_message {
+            alice.receive_cell(&carol, &carol.send_message(&alice, "b", 1), None);
+        }
+        let mut filter = InboxFilter { is_follower: true, ..filter };
+        assert_eq!(poll_texts(&alice, &mut filter), if has_later_message { "b" } else { "" });
+        // `inbox --follow` also passes the messages that its filter does not select.
+        filter.start_index = filter.start_index.max(1);
+        alice.update(|records| records.set_blocked(&bob.contact, false));
+        assert_eq!([(); 2].map(|()| poll_texts(&alice, &mut filter)), ["a", ""], "L856");
+    }
 }

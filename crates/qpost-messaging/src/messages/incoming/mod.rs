@@ -142,6 +142,33 @@ impl Incoming {
             .collect()
     }
 
+    /// Completes each partial message that has its header and repeats a shown one, so that no successor waits for its other parts.
+    /// Returns whether there was one.
+    pub fn complete_duplicates<E>(&mut self, is_duplicate: impl Fn(ChunkSet) -> Result<bool, E>) -> Result<bool, E> {
+        let mut duplicates = Vec::new();
+        for (&chunks, message) in self.partial.iter().filter(|(chunks, _)| chunks.get_original_id() != chunks.id) {
+            if let Some(header) = &message.header
+                && is_duplicate(chunks)?
+            {
+                let (header, sealing, arrival) = (header.clone(), chunks.sealing, message.arrival);
+                duplicates.push((chunks, CompleteMessage { header, sealing, arrival }));
+            }
+        }
+        // Of several sealings, that with the newest header is inserted last.
+        duplicates.sort_by_key(|(_, message)| message.header.round);
+        let has_duplicate = !duplicates.is_empty();
+        for (chunks, message) in duplicates {
+            self.partial.remove(&chunks);
+            self.complete.insert(chunks.id, message);
+        }
+        Ok(has_duplicate)
+    }
+
+    /// Returns whether the peer has stated that message `id` is confirmed, cancelled or suspended.
+    pub fn is_below_floor(&self, id: MessageId) -> bool {
+        id < self.floor.id
+    }
+
     /// Removes the chunks of the buffered duplicates of the `shown` messages. Those keep their turn and get a receipt.
     fn discard_duplicate_chunks(&self, shown: &[ShownMessage]) -> Vec<Action> {
         if shown.is_empty() || !is_rule_enabled!(DropReleasedDuplicate) || !is_rule_enabled!(DropRepeatedMessage) {

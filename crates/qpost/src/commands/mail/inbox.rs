@@ -147,7 +147,7 @@ pub fn run_inbox(args: InboxArgs) -> Result<()> {
         (filter.limit, filter.from) = (args.limit, args.from.clone());
     }
     if args.follow {
-        return follow_inbox(&client, &senders, filter, &args);
+        return follow_inbox(&client, &senders, InboxFilter { is_follower: true, ..filter }, &args);
     }
     let (expected_count, mut count, mut entries) = (args.wait_count.unwrap_or(0), 0, Vec::new());
     wait_until(&client, args.timeout, || {

@@ -165,7 +165,6 @@ fn text_waits_behind_a_released_duplicate_whose_predecessor_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "T738")]
 fn no_text_is_withheld_needlessly_after_three_moves() {
     assert_eq!(find_violation(&Scenario::generate_with_moves(903_075), None), None, "T738");
 }
