@@ -27,10 +27,19 @@ Another model reviewed each correction.
 | 211597 | A probe's backup inherited a restored secret, which is no planted key. |
 | 340697 | After a deletion, a successor waits with its old header until the new one arrives. |
 | 340729 | A move causes a resend. |
-| 800371 | A deletion gives an unsaved successor a new header, and its two resends count from that. |
-| 800394 | The last probes wait for the 16 rounds between two session requests, if the check before them has caused one. |
+| 800371 | A deletion gives an unsaved successor a new header, which takes one further copy. |
+| 800394 | The two probes that force a session request wait for the 16 rounds between two requests, if the check before them has caused one. |
 | 803344, 804201 | A text waits behind the released duplicate of a shown one, while that waits for its own predecessor. |
 | 231014, 331417 | A moved client's cell from before a hold or a release can arrive out of order, without a gap. That was a bug, [W720](W720-release-before-an-overtaking-text.md), and is no longer accepted. |
+
+A later review called the rows of 800371, 800394 and 803344 too wide, and two assertions too weak.
+
+| check | verdict |
+|---|---|
+| The count of a deleted text's copies restarted at a new header. | Narrowed to one copy. The old header names a deleted text, so no recipient can show that copy, and a saved text must arrive. Only an unsaved successor may get a new header. |
+| All five probes started later. | Three are at their old round again. The helper of the other two panics unless a request leaves at once, which the interval forbids. Their delay is bounded by an invariant. |
+| `is_waiting_duplicate` | Kept, since it excuses no wait by itself. The check skips the duplicate, and still requires an earlier, unshown text that the sender is sending, for which the send order requires the wait. It found [T738](T738-withheld-after-three-moves.md), which was fixed in the client. |
+| `setting_notices.rs` accepted any error of a cancellation. | It requires `LifetimeInEffect` with that identifier, and checks the outbox. |
 
 ## Limits that were written after 0.4.0
 

@@ -9,6 +9,17 @@ fn get_lifetimes(alice: &Party, bob: &Party) -> [Option<u32>; 2] {
     [(alice, bob), (bob, alice)].map(|(party, peer)| run_call(party.client.get_lifetime_seconds(peer.contact.id)))
 }
 
+/// Returns whether message `id` is cancelled. The only permitted error is that its lifetime is in effect, and keeps it in the outbox.
+fn try_cancellation(party: &Party, id: u64) -> bool {
+    let result = party.client.store.update(|records| records.cancel_messages(id, false));
+    match &result {
+        Ok(cancellation) => assert_eq!(cancellation.outbox_ids, [id]),
+        Err(error) => assert!(matches!(error, ClientError::LifetimeInEffect(other) if *other == id), "{error}"),
+    }
+    assert_eq!(run_call(party.client.list_outbox()).iter().any(|message| message.id == id), result.is_err());
+    result.is_ok()
+}
+
 #[test]
 fn cancellation_of_a_notice_undoes_a_change_that_has_not_left() {
     for (old_seconds, new_seconds) in [(None, Some(10)), (Some(3600), Some(10)), (Some(3600), None)] {
@@ -116,7 +127,7 @@ fn superseded_notice_is_cancellable_and_its_unsent_lifetime_reaches_no_text() {
         let later_id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(3600)));
         assert_eq!(run_call(alice.client.cancel_message(id)), is_restored);
         assert_eq!(get_lifetimes(&alice, &bob)[0], Some(3600));
-        assert_eq!(alice.client.store.update(|records| records.cancel_messages(later_id, false)).is_err(), is_restored);
+        assert_eq!(try_cancellation(&alice, later_id), !is_restored);
         assert_eq!(get_lifetimes(&alice, &bob)[0], is_restored.then_some(3600), "L730");
     }
 }
@@ -153,7 +164,6 @@ fn cancellations_in_the_order_of_writing_return_to_no_lifetime_without_a_notice(
     let first_id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
     alice.queue_message(&bob, "text");
     run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(86_400)));
-    let results = [0, 1, 2]
-        .map(|offset| alice.client.store.update(|records| records.cancel_messages(first_id + offset, false)).is_ok());
+    let results = [0, 1, 2].map(|offset| try_cancellation(&alice, first_id + offset));
     assert_eq!((results, get_lifetimes(&alice, &bob)[0]), ([true, true, false], Some(86_400)), "L730");
 }

@@ -93,11 +93,12 @@ impl Simulation<'_> {
             |records: &mut Transaction| records.delete_message(MessageReference::Outbox(id), &mut BTreeSet::new());
         let (old_messages, deleted_rank) = (self.list_progress(records, side)?, sent[&index].rank);
         let outcome = records.report_deletion(&[id], delete)?.messages[0].outcome;
-        // A successor whose header is retracted is sent anew.
+        // A successor whose header is retracted gets exactly one further copy, because no recipient can show the old one.
         for message in self.list_progress(records, side)?.iter().filter(|message| message.first_round.is_none()) {
             if old_messages.iter().any(|old| old.id == message.id && old.first_round.is_some()) {
                 let sent = self.logs[side].sent.get_mut(&self.text_indices[&(side, message.id)]).unwrap();
-                (sent.unanswered_count, sent.first_counted_cell) = (0, self.network.cells.len());
+                sent.unanswered_count = sent.unanswered_count.saturating_sub(1);
+                sent.first_counted_cell = self.network.cells.len();
                 let is_unsaved_successor = !sent.was_saved && sent.rank > deleted_rank;
                 self.check_invariant(Invariant::NoNeedlessResend, is_unsaved_successor);
             }

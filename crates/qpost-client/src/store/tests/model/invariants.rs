@@ -335,7 +335,7 @@ impl Simulation<'_> {
     /// Checks the texts that `side` withholds after it has read all rows.
     pub fn check_withheld_texts(&self, records: &Transaction, side: usize) {
         let log = &self.logs[side];
-        // The released duplicate of a shown text waits for its own predecessor, and so passes the gap on.
+        // The released duplicate of a shown text waits for its own predecessor, and so passes the gap on. It is no gap itself.
         let is_waiting_duplicate = |&index: &usize| {
             let rank = self.texts[index].rank;
             let &(_, id) = self.ranks.iter().find(|&(_, &other)| other == rank).unwrap().0;

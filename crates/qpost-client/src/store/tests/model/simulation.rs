@@ -118,10 +118,7 @@ impl<'a> Simulation<'a> {
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 (0..2).for_each(|side| self.check_incomplete_files(side));
-                // The probes need session requests, of which the check of the copy can have caused one.
-                let round = (0..2).map(|side| self.get_next_request_round(side)).fold(self.round + 60, Round::max);
-                // The last cell of that check leaves after 51 rounds, and requests are 16 rounds apart.
-                self.check_invariant(Invariant::PromptRequest, round <= self.round + 51 + 16);
+                let round = self.round + 60;
                 self.probe_planted_key(probed_side, round);
                 self.probe_trial_run(probed_side, round);
                 match rng.random_range(0..3) {
