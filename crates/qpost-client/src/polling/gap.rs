@@ -87,6 +87,9 @@ pub struct Gap {
     unsearched_senders: ClientSet,
     /// Those of these that have such a line within retention.
     open_senders: ClientSet,
+    /// If known, a line from which the pages of all other `unsearched_senders` are confirmed.
+    #[serde(skip)]
+    first_confirmed_line: Option<u64>,
     /// The cells that the gap has returned, and the submission round of each that is subtracted from `difference`.
     found_cells: BTreeMap<CellKey, Option<Round>>,
     pub readings: PageReadings,
@@ -182,6 +185,7 @@ impl Gap {
             unsearched_senders: residual_senders.clone(),
             residual_senders,
             has_residuals: false,
+            first_confirmed_line: None,
             found_cells: BTreeMap::new(),
             readings: PageReadings::new(Code::from_lanes(1)),
             tag_matches: TagMatches::default(),
@@ -257,6 +261,7 @@ impl Gap {
             (self.difference, self.readings) = (None, PageReadings::new(self.readings.code));
             self.found_cells.clear();
         }
+        self.first_confirmed_line = None;
         let get_hull = |left: &Range<u64>, right: &Range<u64>| left.start.min(right.start)..left.end.max(right.end);
         (self.rows, self.lines) = (get_hull(&self.rows, &other.rows), get_hull(&self.lines, &other.lines));
         self.rounds = *self.rounds.start().min(other.rounds.start())..=*self.rounds.end().max(other.rounds.end());
@@ -320,6 +325,9 @@ impl Gap {
         let finished = senders.filter(|&sender| self.readings.has_confirmed_lines(&geometries, sender, &lines));
         let finished = ClientSet::from_iter(finished);
         self.open_senders = self.open_senders.difference(&finished);
+        if !finished.is_empty() || self.first_confirmed_line.is_none() {
+            self.first_confirmed_line = Some(self.first_retained_line);
+        }
         if lines == self.lines {
             self.unsearched_senders = self.unsearched_senders.difference(&finished);
         }
@@ -342,7 +350,7 @@ impl Gap {
     /// Ends the search of `rows`, which no server holds.
     pub fn remove_rows(&mut self, rows: Range<u64>) {
         if rows.start <= self.rows.start && self.rows.end <= rows.end {
-            self.open_senders = ClientSet::default();
+            (self.open_senders, self.first_confirmed_line) = (ClientSet::default(), None);
         }
         self.index_search.remove_rows(rows);
     }
@@ -407,7 +415,12 @@ impl Gap {
             _ => 0,
         };
         let cell_count = (first_row.min(self.rows.end) - self.rows.start) * COLUMN_COUNT as u64;
-        let max_count = cell_count.min(line_count * sender_count as u64);
+        // A blocked sender keeps the gap open after the others are finished, whose confirmed lines then expire.
+        let finished_count = sender_count.saturating_sub(self.open_senders.difference(blocked).len());
+        let unconfirmed_count =
+            self.first_confirmed_line.map_or(line_count, |line| line.saturating_sub(self.lines.start));
+        let confirmed_count = line_count.saturating_sub(unconfirmed_count);
+        let max_count = cell_count.min(line_count * sender_count as u64 - confirmed_count * finished_count as u64);
         let [legacy_min, legacy_max] = self.index_search.count_expired_cells(first_row);
         let min_count = max_count.min(min_count as u64) + legacy_min;
         [if self.evidence == Evidence::Exact { min_count } else { 0 }, max_count + legacy_max]

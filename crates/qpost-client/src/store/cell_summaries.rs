@@ -38,12 +38,17 @@ impl<Raw: Readable> Records<Raw> {
         Ok(self.list_cell_summaries(peer, round)?.map(|summary| summary.file_cell_count).sum())
     }
 
-    /// Returns the other parts of the unshown texts of which some were fetched from `peer` shortly before `round`.
+    /// Returns the other parts of the unshown texts of which some were fetched from `peer` shortly before `round`, unless those are cancelled.
     pub fn count_missing_parts(&self, peer: ClientId, round: Round) -> Result<u32> {
         let mut missing_counts = BTreeMap::new();
         for (id, part_count) in self.list_cell_summaries(peer, round)?.flat_map(|summary| summary.part_counts) {
             let missing_count = missing_counts.entry(id).or_insert(part_count);
             *missing_count = missing_count.saturating_sub(1);
+        }
+        if !missing_counts.is_empty()
+            && let Some(stored) = self.find_peer(peer)?
+        {
+            missing_counts.retain(|&id, _| !stored.conversation.incoming.is_below_floor(id));
         }
         missing_counts.into_iter().try_fold(0u32, |total, (id, count)| {
             let is_shown = self.get(HISTORY, (peer.0.into(), id.0, 0))?.is_some();

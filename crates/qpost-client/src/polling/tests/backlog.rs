@@ -469,3 +469,25 @@ fn cells_of_replaced_or_voided_rows_count_as_expired_only_until_a_restart_restor
         assert_eq!(model.backlog.count_expired_cells(), [0; 2], "is_voided is {is_voided}");
     }
 }
+
+/// A fixed pattern of losses must not hide the same rows or columns in every cycle.
+#[test]
+fn mail_is_read_although_every_second_round_or_pass_has_no_reply() {
+    for (rows_per_round, absent_rounds) in [(3, 1), (3, 500), (ROWS_PER_ROUND, 1), (ROWS_PER_ROUND, 60)] {
+        for (lost_rounds, phase) in [(1, 0), (1, 1), (2, 0), (2, 1), (2, 2), (2, 3)] {
+            let mut model = Model::start_online(1, rows_per_round, 1);
+            model.publish_rounds(absent_rounds, 24, 0);
+            let start_round = model.inputs.round;
+            // 30 rounds are the deadline of 30 cells without faults. A row that has left the dense rows can need a cycle of its level.
+            let max_rounds = if lost_rounds == 1 || rows_per_round == 3 { 30 } else { RETENTION_ROUNDS / 2 };
+            while !model.unread.is_empty() {
+                assert!(
+                    model.inputs.round < start_round + max_rounds,
+                    "lost_rounds is {lost_rounds}, phase is {phase}"
+                );
+                model.loss_probability = ((model.inputs.round + phase) / lost_rounds % 2) as f64;
+                model.run_round(0);
+            }
+        }
+    }
+}

@@ -274,3 +274,18 @@ fn sender_is_named_once_its_incomplete_texts_have_20_cells() {
         assert_eq!(model.backlog.list_flooders().len(), usize::from(expected), "W799");
     }
 }
+
+#[test]
+fn range_of_expired_cells_stops_growing_once_only_blocked_senders_are_unsearched() {
+    let mut model = return_after_flood(2000, &list_flooders(1), 100, 7);
+    model.backlog.set_blocked_senders(list_flooders(1).into_iter().map(ClientId).collect());
+    model.publish_rounds(RETENTION_ROUNDS - 1900, 0, 0);
+    model.finish_reading();
+    let counts = [(); 3].map(|()| {
+        model.run_rounds(300);
+        model.backlog.count_expired_cells()
+    });
+    let expired_count = model.unread.len() as u64;
+    assert!(model.backlog.has_gaps() && expired_count > 0 && (counts[2][0]..=counts[2][1]).contains(&expired_count));
+    assert_eq!(counts[1], counts[2], "W854");
+}

@@ -428,3 +428,16 @@ fn cells_that_wait_for_earlier_ones_count_as_files_or_show_their_missing_parts()
         assert_eq!(counts, if is_file { [3, 0] } else { [0, cells.len() as u32 - 3] }, "W799");
     }
 }
+
+#[test]
+fn cancelled_text_has_no_missing_parts() {
+    let (alice, bob) = create_answered_pair();
+    alice.queue_message(&bob, &qpost_fixtures::create_random_text(0, 60_000));
+    transfer_cells(&alice, &bob, 1..3);
+    run_call(alice.client.cancel_message(0));
+    let count_parts = || bob.update(|records| records.count_missing_parts(alice.contact.id, 5));
+    assert!(count_parts() > 10);
+    alice.queue_file(&bob, "photo.jpg", &create_random_bytes(0, 42_500));
+    transfer_cells(&alice, &bob, 3..4);
+    assert_eq!(count_parts(), 0, "W853");
+}
