@@ -22,13 +22,7 @@ Models that tested the fixes after 0.2.0 had no time for these. They come from r
 Models that tested 0.4.0 and its fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
 - **Mail**
-  - A follower that still polls from index 0 skips a hidden message that another listing has returned ([L796](bugs/L796-lagging-follower-with-a-filter.md)).
-  - Cancelling a superseded notice of a lifetime may leave its interval in the history, and so erase a contact's texts from that time.
-  - A cancelled long text that a file follows may name its sender as a flooder.
-  - With a blocked flooder, `possibly_expired_cell_count` rose by 3 per round after the search had ended, to 342 against 8 counted (one run).
-  - A text stayed at a twice restored recipient although it had disappeared at its writer (one run). A text from 0.8 s after `off` was erased only at its recipient (one run).
-  - While servers abandoned every second scan, the last receipts were missing after 230 rounds (two runs on saturated processors).
-  - A transient read error of the mirror counts as no outdated mirror, so the store stays writable.
+  - If a link loses the second part of every reply, a pair of columns with cells in both is read only in rounds with a canary. In the model of reading, 24 cells then took up to 267 rounds.
 - **Groups and announcements**
   - After an upgrade, an addition gave a formerly blocked or reinstated member a notice of loss although no text was missing (two runs, and not in three smaller ones).
   - If a writer is killed before its acknowledgements and then removed, a text that was read may be held.
@@ -71,6 +65,14 @@ A model settled these.
 | After two restores, an undecryptable cell was counted although all mail was read. | By the code, without a test: the count is of cells, and includes receipts and the first copies of resent messages. |
 | After an upgrade from 0.1.0, cancelled messages counted as missing. | Not reproduced with the stores of three releases (`text_that_is_cancelled_after_the_upgrade_is_not_reported_as_missing`). |
 | A disappeared file is not resent after its sender's restore. | It is (`file_that_has_disappeared_is_resent_after_a_restore`). |
+| A follower from index 0 skips a hidden message. | Real: [L856](bugs/L856-follower-that-starts-during-a-block.md). |
+| A cancelled, superseded notice erases a contact's texts. | Real: [L850](bugs/L850-cancelled-superseded-lifetime.md). |
+| A cancelled long text names its sender as a flooder. | Real: [W853](bugs/W853-cancelled-text-counts-as-flood.md). |
+| `possibly_expired_cell_count` rose after the search. | Real: [W854](bugs/W854-range-grows-after-the-search.md). |
+| A disappeared text stayed at a restored recipient. | Real: [S852](bugs/S852-text-at-a-restored-setter.md). |
+| A text from 0.8 s after `off` was erased. | Real: [L851](bugs/L851-text-in-the-second-of-off.md). |
+| While servers abandoned every second scan, receipts were missing after 230 rounds. | Not reproduced in the model of reading, where 24 cells take at most 22 rounds (`mail_is_read_although_every_second_round_or_pass_has_no_reply`). With every second pass lost in the reference network, one case took 2,968. The runs were not repeated. |
+| A read error hides an outdated mirror. | Real: [L855](bugs/L855-unreadable-outdated-mirror.md). |
 
 ## Settled leads on groups
 
