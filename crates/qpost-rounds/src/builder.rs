@@ -180,6 +180,7 @@ impl Builder {
         let mut inputs = PublicInputs {
             mailbox_index: self.state.mailboxes.range(..id.client).count(),
             mailbox_count: 1 + self.state.mailboxes.keys().filter(|&&other| other != id.client).count(),
+            min_retention_rounds: view.get_parameters().get_min_retention_rounds(),
             ..PublicInputs::new(id.round, id.client, FetchScheme::from_epoch(&view.epoch))
         };
         let mailbox = self.state.get_mailbox(id.client);

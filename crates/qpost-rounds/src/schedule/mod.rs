@@ -31,8 +31,8 @@ use self::backoff::OldRowBackoff;
 use self::extension::{EXTENDED_FETCHES, Extension};
 pub use self::forecast::ScanForecast;
 use self::own_ages::{LaggingRows, OwnAges};
-use self::sweep::Sweep;
 pub use self::sweep::add_routine_sweep;
+use self::sweep::{Sweep, add_long_pages};
 use self::table::KnownTable;
 
 /// The rounds after a fetch in which its reply counts.
@@ -61,6 +61,8 @@ pub struct PublicInputs {
     pub max_width: FetchWidth,
     /// Whether it has a routine canary, and so leaves the rest of its pass to the next round. The header does not show that.
     pub has_routine_canary: bool,
+    /// The shortest retention of the client's epoch.
+    pub min_retention_rounds: u64,
 }
 
 impl PublicInputs {
@@ -74,6 +76,7 @@ impl PublicInputs {
             scheme,
             max_width: FetchWidth::Whole,
             has_routine_canary: false,
+            min_retention_rounds: u64::MAX,
         }
     }
 
@@ -326,7 +329,10 @@ impl Schedule {
         if !is_idle || !follows_success || recent.priority_limit == PriorityLimit::Unknown {
             return;
         }
-        let window = add_routine_sweep(&scheme.levels, header.window, self.first_row);
+        let mut window = add_routine_sweep(&scheme.levels, header.window, self.first_row);
+        if self.table.needs_long_pages(inputs.min_retention_rounds) {
+            window = add_long_pages(&scheme.levels, window, &(self.first_row..window.end));
+        }
         if window.is_long() {
             header.request = LongRequest::new(window.count_lagging_entries(&scheme.levels), ROUTINE_NICENESS);
             let demand = scheme.get_demand(id, &FetchHeader { window, ..*header });

@@ -67,6 +67,16 @@ pub fn add_routine_sweep(levels: &Levels, window: Window, first_row: u64) -> Win
     add_swept_rows(levels, window, select_due_rows(levels, &(first_row..u64::MAX), window.end))
 }
 
+/// Returns a long `window`, which has the long pages of `rows`.
+pub(super) fn add_long_pages(levels: &Levels, window: Window, rows: &Range<u64>) -> Window {
+    if window.is_long() {
+        return window;
+    }
+    // The first lagging row determines the lines with long pages.
+    let rows = intersect_rows(rows, &(window.end.saturating_sub((1 << DISTANCE_BITS) - 1)..window.end));
+    add_swept_rows(levels, window, rows.start..rows.end.min(rows.start + 1))
+}
+
 impl Sweep {
     /// Adds the `rows` and the lines that a mailbox reply has announced after an absence.
     pub fn record_absence(&mut self, rows: Range<u64>, line_count: u64) {
@@ -89,12 +99,7 @@ impl Sweep {
     /// Returns `window` with the sweep as a further lagging range, if that is due and fits.
     pub fn extend_window(&self, levels: &Levels, window: Window) -> Window {
         let window = add_swept_rows(levels, window, select_due_rows(levels, &self.rows, window.end));
-        if window.is_long() || self.long_page_fetch_count == 0 {
-            return window;
-        }
-        // The first lagging row determines the lines with long pages.
-        let rows = intersect_rows(&self.rows, &(window.end.saturating_sub((1 << DISTANCE_BITS) - 1)..window.end));
-        add_swept_rows(levels, window, rows.start..rows.end.min(rows.start + 1))
+        if self.long_page_fetch_count == 0 { window } else { add_long_pages(levels, window, &self.rows) }
     }
 
     /// Returns the rows of the sweep, unless `window` omits some that are due.

@@ -12,6 +12,8 @@ const RECENT_LINES: u64 = 72;
 const MIN_ABSENCE_LINES: u64 = 8;
 /// The lines before an absence that have long pages too. A member of a large group confirms its readings with those.
 const EARLIER_LONG_LINES: u64 = 500;
+/// The short pages of one block and column that a member of a group can read twice while the next block grows.
+const MAX_CONFIRMED_SLICES: u16 = 3;
 const MAX_CHECKPOINTS: usize = 16;
 
 /// What the verified mailbox replies have stated about the sender table.
@@ -33,6 +35,14 @@ impl KnownTable {
             self.checkpoints.push_back((old_row_count, old_line_count));
             extent.line_count.saturating_sub(old_line_count.max(extent.first_line))
         })
+    }
+
+    /// Returns whether a group can have more pages in one column than a member can read as short ones, and the oldest line has passed
+    /// a quarter of `min_retention_rounds`.
+    pub fn needs_long_pages(&self, min_retention_rounds: u64) -> bool {
+        let TableExtent { first_line, line_count, sender_count, .. } = self.extent;
+        PageWindow::count_short_slices(sender_count) > MAX_CONFIRMED_SLICES
+            && line_count.saturating_sub(first_line) > min_retention_rounds / 4
     }
 
     /// Returns the pages that suit the depth and the lagging rows of `window`. `first_row` is the oldest within retention.

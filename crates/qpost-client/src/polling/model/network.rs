@@ -96,7 +96,7 @@ impl ModelNetwork {
 
     /// Returns the inputs of a client with one mailbox.
     pub fn create_inputs(&self, round: Round, mailbox: ClientId) -> PublicInputs {
-        PublicInputs::new(round, mailbox, self.scheme)
+        PublicInputs { min_retention_rounds: self.retention_rounds, ..PublicInputs::new(round, mailbox, self.scheme) }
     }
 
     /// Returns whether the fetch `id` has a routine canary, if it has polls. No two are consecutive.

@@ -294,7 +294,6 @@ fn member_reads_12_writers_of_one_column_with_a_retention_of_a_week_and_is_other
 }
 
 #[test]
-#[should_panic(expected = "W706")]
 fn member_that_has_read_8_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_400_rounds() {
     let group = read_writers_of_one_column(8, 400, 0.0).groups.remove(0);
     assert!(group.unread.is_empty());
@@ -311,4 +310,21 @@ fn announcements_of_a_long_absence_are_read_although_most_fetches_fail() {
     model.loss_probability = 0.7;
     model.run_rounds(2000);
     assert!(model.groups[0].unread.is_empty() && !model.groups[0].has_loss);
+}
+
+/// A column has a poll in every second round, so two readings of each writer take 4 rounds per writer.
+#[test]
+fn member_reads_all_writers_of_one_column_without_a_notice_of_loss_if_the_retention_has_8_rounds_for_each() {
+    for (writer_count, retention_rounds) in [(6, 48), (8, 64), (12, 100), (12, 200), (12, 600), (25, 200), (50, 400)] {
+        let group = read_writers_of_one_column(writer_count, retention_rounds, 0.0).groups.remove(0);
+        assert!(group.unread.is_empty() && !group.has_loss, "W706: {writer_count} writers, {retention_rounds} rounds");
+    }
+}
+
+#[test]
+#[should_panic(expected = "W706")]
+fn member_that_has_read_12_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_40_rounds() {
+    let group = read_writers_of_one_column(12, 40, 0.0).groups.remove(0);
+    assert!(group.unread.is_empty());
+    assert!(!group.has_loss, "W706");
 }
