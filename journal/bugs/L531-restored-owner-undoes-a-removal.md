@@ -27,7 +27,7 @@ Another model checked that argument. It holds only if every cell of the removal 
 each retention period. One that reads the notice of its omission first returns its last list too. `restored_owner_repeats_a_removal_in_the_reply_of_a_later_member` and `later_member_that_a_confirmation_omits_reports_a_removal`
 fail without `ApplyNewestList` and `ReplyAfterOmission`.
 
-**Open.** The only honest reader of the removal was added after the backup and has no retained reply, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left
+**Open.** The only honest reader of the removal was added after the backup and has no retained reply with a tag, since it is absent, removed or only invited, or has its list from release 0.4.0, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left
 has erased its lists. `restored_owner_learns_a_removal_that_only_a_later_member_has_read` is expected to fail.
 
 **Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,

@@ -13,7 +13,7 @@ That block suspended the notice, so 4 went on under a key that 3 had.
 **Fix.** Each reply has its sender's newest list, with the owner's tag. A restored owner keeps it until it has continued, and then applies it like a returned one.
 A client that the owner has never added has no such list, and so ends no block. This also narrows [L531](L531-restored-owner-undoes-a-removal.md).
 
-**Not reached.** A writer of which the owner reads neither a reply nor a list keeps its key until that epoch ends. The owner cannot address a client that nothing names.
+[S832](S832-unknown-writer.md) has the writers that this does not reach.
 
 **Tests.** `blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told`, and the seed. Both fail without `ApplyNewestList`.
 
@@ -35,7 +35,9 @@ Writer 4 had the key of e152, which member 1 and the restored owner lacked. Memb
 
 | seed | run | correction |
 |---|---|---|
-| 376253 | The original removed writer 2 and added it again, which only member 4 read. 4 rejected a text of 2 and gave the notice of loss. The restored owner lacks that exclusion, so nobody can tell 2. | G1 allows a loss with a notice. The model missed an exclusion that an addition follows. It now takes each real rejection, but excuses one only if a confirmation follows the exclusion. Any restore of the owner sufficed before. |
+| 376253 | The original removed writer 2 and added it again, which only member 4 read. 4 rejected a text of 2 and gave the notice of loss. The restored owner lacks that exclusion, so nobody can tell 2. | G1 allows a loss with a notice. The model missed an exclusion that an addition follows. It now takes each real rejection, but excuses one only if a confirmation follows the exclusion, and the owner lacks that. Any restore of the owner sufficed before. |
 | 374115 | A confirmation undid the removal of 1, the user made 1 read-only, and a late list repeated the removal. | The model took that change of role for a new addition. It now keeps the removal's cause, and so also goes on forbidding 1 the texts of each writer that has read it. |
 
 Each seed has a test of its own. Seed 371797 sent no text because its group had no possible writer from round 65 until its closing, which is no fault of the product.
+
+**Review.** Another model found no leak or stop. It found [W833](W833-outdated-role.md), S832, a hold at a closing that the model excused too early, and the excuse of an exclusion that the owner knew. Those checks are corrected.

@@ -63,7 +63,7 @@ Reviewing models found these looser than their reasons. The seeds 371000 to 3729
 
 | check | now | why something remains |
 |---|---|---|
-| `unverified_texts` took the product's own timeout as the cause of a hold | The model's record must lack a member's reply, half a retention after the start of the wait. | No key fits while a member may know of a removal, and such a text is held. |
+| `unverified_texts` took the product's own timeout as the cause of a hold | The model's own record must also lack a member's reply, half a retention after the start of the wait. | No key fits while a member may know of a removal, and such a text is held. |
 | `follows_own_removal`, and any rejection of a present writer after any restart | A restart must have lost a row of that very text, and the owner's list of the rejecting epoch must lack the reader. The second exemption is gone. | G2 keeps a resend from a removed reader, and G1 then requires the notice, which the model still does. |
 | `is_lost` was a notice for every earlier text | It counts only for the rejected text, and violates `NoFalseGap` unless a confirmation follows the exclusion. | The real client gives that notice. |
 | Any restore of the owner excused a rejection | Only a confirmation from that exclusion on does. | Nobody can tell the writer then. |

@@ -158,6 +158,8 @@ pub enum Rule {
     ReplyAfterOmission,
     /// A member repeats the notice of loss of a confirmation once all writers have replied.
     RepeatLossAfterReplies,
+    /// A writer forgets no text while it searches for its own cells.
+    KeepSearchedText,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.

@@ -208,6 +208,11 @@ impl GroupScan {
         }
     }
 
+    /// Lets a further reading of their entries cause a poll of the finished cells of `writer`.
+    pub fn forget_finished_cells(&mut self, writer: ClientId) {
+        self.found_cells.retain(|key, cell| key.sender != Some(writer) || !cell.is_finished);
+    }
+
     /// Stops reading the lines of `writer` before `end_line`.
     pub fn remove_lines(&mut self, writer: ClientId, end_line: u64) {
         self.segments.entry(writer).and_modify(|segments| _ = extract_lines(segments, &(0..end_line), |_| true));

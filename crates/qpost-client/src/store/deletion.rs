@@ -26,7 +26,7 @@ impl Transaction<'_> {
         self.mark_read(peer, end_position)?;
         self.erase_draft_text(peer)?;
         if crate::is_group_id(peer) {
-            self.erase_escrowed_texts(peer)?;
+            self.abandon_disappeared_texts(peer)?;
         }
         self.delete_entries(peer, &entries, true)?;
         if self.has_exposed_entry(peer, &entries)?.unwrap_or(true) && is_rule_enabled!(EraseSecretAtDeletion) {

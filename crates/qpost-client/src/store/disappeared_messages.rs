@@ -55,6 +55,16 @@ impl<Raw: Readable> Records<Raw> {
         Ok(if is_abandoned { MessageState::Expired } else { message.state })
     }
 
+    fn find_disappeared_message(&self, peer: ClientId, id: MessageId) -> Result<Option<DisappearedMessage>> {
+        let keys = (peer.0.into(), id.0, 0)..=(peer.0.into(), id.0, u64::MAX);
+        Ok(self.list_values(DISAPPEARED_MESSAGES, keys, 1)?.pop())
+    }
+
+    /// Returns whether message `id` to `peer` has a record.
+    pub(super) fn has_disappeared(&self, peer: ClientId, id: MessageId) -> Result<bool> {
+        Ok(self.find_disappeared_message(peer, id)?.is_some())
+    }
+
     /// Returns the peer and the identifier of each message to a contact that has disappeared without a receipt.
     pub(super) fn list_disappeared_ids(&self) -> Result<Vec<(ClientId, MessageId)>> {
         let messages = self.list_values(DISAPPEARED_MESSAGES, ALL_KEYS, usize::MAX)?.into_iter();
@@ -76,21 +86,18 @@ impl Transaction<'_> {
         }
         let ids = peer.conversation.outgoing.list_progress().into_iter().map(|message| (message.outbox_id, message.id));
         let ids = BTreeMap::from_iter(ids);
-        let mut messages = Vec::new();
         for outbox_id in entries.iter().filter_map(TimelineEntry::get_outbox_id) {
             let (id, file_id) = (ids.get(&Some(outbox_id)).copied(), self.find_file_id(outbox_id)?);
             let state = self.get_outbox_record(outbox_id)?.state;
             let message = DisappearedMessage { outbox_id, peer: peer_id, id, file_id, state, changed_unix_millis };
             self.insert(DISAPPEARED_MESSAGES, message.get_key(), &message)?;
-            messages.extend(id.map(|id| (outbox_id, id)));
         }
-        if is_group_id(peer_id) { self.escrow_group_texts(peer_id, &messages) } else { Ok(()) }
+        Ok(())
     }
 
     /// Removes the record of message `id` to `peer`, and returns its outbox identifier if it has disappeared.
     pub(super) fn take_disappeared_message(&mut self, peer: ClientId, id: MessageId) -> Result<Option<u64>> {
-        let keys = (peer.0.into(), id.0, 0)..=(peer.0.into(), id.0, u64::MAX);
-        let Some(message) = self.list_values(DISAPPEARED_MESSAGES, keys, 1)?.pop() else { return Ok(None) };
+        let Some(message) = self.find_disappeared_message(peer, id)? else { return Ok(None) };
         self.remove(DISAPPEARED_MESSAGES, message.get_key()).map(|()| Some(message.outbox_id))
     }
 

@@ -29,9 +29,9 @@ fn may_be_omitted(member: &Member, epoch: u64, round: Round) -> bool {
 pub struct RejectedText {
     /// Its identifier.
     pub id: MessageId,
-    /// That of its latest submission.
-    pub last_round: Round,
-    /// Whether that submission is known to follow the exclusion.
+    /// That of its first present submission.
+    pub first_round: Round,
+    /// Whether its latest submission is known to follow the exclusion.
     pub is_certain: bool,
 }
 
@@ -202,8 +202,8 @@ impl Group {
         outgoing.iter_group_texts().any(|text| self.precedes_exclusion(&text) || must_hold_text(&text))
     }
 
-    /// Returns the deleted texts that the members may have rejected. The caller passes those that have only disappeared to
-    /// [`Outgoing::attach_group_text`], before [`Self::list_held_texts`].
+    /// Returns the deleted texts that the members may have rejected. The caller passes those that have only disappeared, and were certainly
+    /// rejected, to [`Self::poll_refetch`].
     pub fn list_rejected_deleted_texts(&self, outgoing: &Outgoing) -> Vec<RejectedText> {
         let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none() && text.is_delivered);
         let create_result = |text: GroupText| {
@@ -215,7 +215,7 @@ impl Group {
             let may_be_read = text.is_resent && self.row_writers.get_lineage() > 0;
             let is_certain = !may_be_read
                 && exclusion.is_some_and(|epoch| !is_assumed(epoch) && self.follows_exclusion(&text, epoch));
-            RejectedText { id: text.id, last_round: *text.rounds.end(), is_certain }
+            RejectedText { id: text.id, first_round: *text.rounds.start(), is_certain }
         };
         texts.filter(|text| self.must_hold_text(text, 0)).map(create_result).collect()
     }
@@ -270,14 +270,9 @@ impl Group {
         }));
         if !self.may_send_texts() {
             // No floor cell can leave for them, and the members stop waiting once they know of the exclusion.
-            let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none());
+            let texts = outgoing.iter_group_texts().filter(|text| text.outbox_id.is_none() && !self.is_refetched(text));
             let ids = Vec::from_iter(texts.map(|text| text.id).filter(|id| !targets.contains_key(id)));
             ids.into_iter().for_each(|id| outgoing.abandon_message(id));
-        }
-        let is_unresolved =
-            |text: GroupText| text.outbox_id.is_some() && !text.is_delivered && self.precedes_exclusion(&text);
-        if targets.is_empty() && !outgoing.iter_group_texts().any(is_unresolved) {
-            self.writer.escrow.released_key = None;
         }
         self.update_cell_search(targets.into_values().reduce(|left, right| (left.0.max(right.0), left.1.min(right.1))));
         let next_sequence = outgoing.get_next_sequence();

@@ -7,7 +7,6 @@ mod audience;
 mod cell;
 mod cell_search;
 mod confirmation;
-mod escrow;
 mod exclusions;
 mod member_lists;
 mod notice;
@@ -395,7 +394,6 @@ impl Group {
         let numbers = Vec::from_iter(epochs.iter().map(|epoch| epoch.number));
         let (number, old_members) = (numbers.last().copied().unwrap_or(0), self.members.clone());
         let old_number = self.newest_epoch;
-        let has_exclusion = epochs.iter().any(|epoch| !epoch.writers.contains(&self.own_id));
         self.assume_omitted_exclusion(recipient_state.omitted_exclusions);
         let own_member = members.iter().find(|member| get_ledger_id(member.id) == self.own_id);
         let first_epoch = own_member.map(|member| member.first_epoch);
@@ -453,11 +451,6 @@ impl Group {
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
         let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
         if self.ownership.is_none() {
-            let is_released = has_exclusion && self.is_reading();
-            recipient_state
-                .escrow_key
-                .into_iter()
-                .for_each(|key| self.writer.escrow.record_key(key, is_released, self.reading_round));
             self.record_setting(TaggedSetting { setting: timer, tag: recipient_state.setting_tag });
             self.record_member_list(list, is_confirmed);
             // The last list of a member that the confirmation omits can be the only one with a removal.
@@ -585,7 +578,7 @@ impl Group {
         self.epochs.retain(|_, known| known.epoch.key.is_none());
         self.missing_epoch = None;
         if self.ownership.is_none() {
-            (self.members, self.member_lists, self.tagged_setting, self.writer.escrow) = Default::default();
+            (self.members, self.member_lists, self.tagged_setting) = Default::default();
         }
     }
 
@@ -673,7 +666,6 @@ impl Group {
     /// Ends, erases and starts the epochs that are due at `reading`.
     pub fn handle_reading(&mut self, reading: &Reading, rng: &mut Rng) {
         self.row_writers.clone_from(reading.row_writers);
-        self.writer.escrow.handle_reading(reading.round);
         // Only a snapshot that follows this client's reinstatement counts.
         self.undecrypted_row =
             self.undecrypted_row.map(|row| if row == u64::MAX { reading.size.row_count } else { row });
@@ -794,7 +786,8 @@ impl Group {
             known.is_polled = true;
             self.has_loss |= start.lineage != reading.size.lineage && !scans.is_empty();
         }
-        scans.extend(self.poll_own_lines(reading).map(|lines| (self.own_id, lines)));
+        let own_lines = self.poll_own_lines(reading).into_iter().chain(self.poll_refetched_lines(reading));
+        scans.extend(own_lines.map(|lines| (self.own_id, lines)));
         scans
     }
 
@@ -812,6 +805,11 @@ impl Group {
             if rounds.is_empty() { Vec::new() } else { derive_entry_key(key, writer).open_entries(entries, rounds) }
         };
         self.iter_keys(writer).flat_map(open_entries).collect()
+    }
+
+    /// Returns the payload of this client's own cell, for [`Self::poll_refetch`]. The arguments are those of [`Self::open_cell`].
+    pub fn open_own_payload(&self, id: SubmissionId, link_key: &ExchangeKey, body: &[Fp]) -> Option<Payload> {
+        self.iter_keys(self.own_id).find_map(|(_, key)| Some(open_cell(key, id, link_key, body)?.payload))
     }
 
     /// Decrypts and authenticates the `body` in `row` that the entry of submission `id` has named. Its writer has `link_key`.

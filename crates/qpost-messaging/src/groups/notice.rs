@@ -11,7 +11,6 @@ use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
 
 use super::cell::Omission;
-use super::escrow::EscrowKey;
 use super::member_lists::{ListTag, MemberList, TaggedSetting};
 use crate::messages::{MAX_NOTICE_BYTES, TimerSetting};
 
@@ -102,8 +101,6 @@ pub struct RecipientState {
     pub list_tag: ListTag,
     /// The latest text that the owner has read under a key from before the recipient's addition, with its writer.
     pub omission: Option<(ClientId, Omission)>,
-    /// The key for its texts that disappear: that of the round of its first exclusion that it may not know, or else of this snapshot.
-    pub escrow_key: Option<EscrowKey>,
     /// The epochs from this one on have exactly the members of the newest one that had been added by then.
     pub last_removal_epoch: Option<u64>,
     /// For each run of its exclusions that the snapshot omits: the number of the last one. The others are 0.

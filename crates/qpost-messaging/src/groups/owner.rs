@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::cell::Omission;
 use super::confirmation::{ReplyWait, Reports};
-use super::escrow::{ESCROW_MARGIN_ROUNDS, EscrowKey};
 use super::exclusions::{Exclusions, create_removal_epoch};
 use super::member_lists::{MemberList, compute_list_tag};
 use super::notice::{
@@ -144,8 +143,6 @@ pub(super) struct Ownership {
     pub invitations: BTreeMap<ClientId, Invitation>,
     /// By ledger identifier.
     pub exclusions: BTreeMap<ClientId, Exclusions>,
-    /// The highest epoch in the replies of each member or former one. A lower one must not release an earlier escrow key.
-    pub reply_epochs: BTreeMap<ClientId, u64>,
     /// The epochs since all snapshots were last delivered.
     pub undelivered_epoch_count: usize,
     /// A removed client can have the keys of the epochs before this one.
@@ -553,6 +550,14 @@ impl Group {
                 false => QueuedChange::Departure { id, epoch },
             });
         }
+        // A list without a tag, or without members, has no writer.
+        let is_writer = |id| list.members.iter().any(|listed| listed.id == id && listed.is_writer);
+        if let Some(owner) =
+            self.ownership.as_mut().filter(|owner| is_writer(own_id) && owner.reports.role_epoch < epoch)
+        {
+            owner.reports.role_epoch = epoch;
+            owner.changes.retain(|change| !matches!(*change, QueuedChange::Demotion(id) if is_writer(id)));
+        }
         let is_demoted = |listed: &&Member| {
             let is_same_membership =
                 |member: &Member| (member.id, member.first_epoch) == (listed.id, listed.first_epoch);
@@ -561,6 +566,7 @@ impl Group {
                 && self.members.iter().any(is_same_membership)
                 && self.ownership.as_ref().is_some_and(|owner| {
                     (owner.restored_epoch + 1..self.confirmed_epoch).contains(&epoch)
+                        && owner.reports.role_epoch == epoch
                         && !owner.is_invited_after(listed.id, epoch)
                 })
         };
@@ -736,11 +742,7 @@ impl Group {
         let confirmed = confirmed.filter(|epoch| !epoch.writers.contains(&get_ledger_id(recipient)));
         epochs.extend(confirmed.map(|epoch| (epoch.number, create_removal_epoch(epoch.number, epoch.start))));
         let exclusion_numbers = Vec::from_iter(epochs.keys().copied());
-        if let Some(Ownership { list_key: Some(key), reply_epochs, removal_epoch, .. }) = &self.ownership {
-            let known_epoch = reply_epochs.get(&recipient).copied().unwrap_or(0);
-            let exclusion = exclusion_numbers.iter().find(|&&number| number > known_epoch);
-            let round = exclusion.map_or(submission.round, |number| number.saturating_sub(ESCROW_MARGIN_ROUNDS));
-            recipient_state.escrow_key = Some(EscrowKey::derive_key(key, self.id, recipient, round));
+        if let Some(Ownership { list_key: Some(_), removal_epoch, .. }) = &self.ownership {
             recipient_state.last_removal_epoch = member.map(|member| member.first_epoch.max(*removal_epoch));
         }
         for (&number, known) in self.epochs.iter().filter(|(_, known)| known.epoch.key.is_some()) {
@@ -776,10 +778,6 @@ impl Group {
             && (number >= self.newest_epoch || !self.is_collecting_lists());
         let removal = member.is_none().then(|| self.get_removal_start(sender));
         let Some(ownership) = self.ownership.as_mut().filter(|_| sender != self.own_id) else { return };
-        if member.is_some() {
-            let known_epoch = ownership.reply_epochs.entry(sender).or_default();
-            *known_epoch = number.min(self.newest_epoch).max(*known_epoch);
-        }
         let mut lacks_exclusion = false;
         if let Some(exclusions) = ownership.exclusions.get_mut(&get_ledger_id(sender)) {
             lacks_exclusion = exclusions.epochs.last().is_some_and(|exclusion| exclusion.0 > number);

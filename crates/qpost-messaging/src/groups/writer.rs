@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::audience::Audiences;
 use super::cell::{EpochStart, Omission};
-use super::cell_search::CellSearch;
-use super::escrow::Escrow;
+use super::cell_search::{CellSearch, Refetch};
 use super::{DropboxSize, Group, GroupEpoch, Membership};
 use crate::messages::{MessageId, Outgoing};
 use crate::rules::is_rule_enabled;
@@ -77,7 +76,7 @@ pub(super) struct Writer {
     pub audiences: Audiences,
     pub barrier: Option<Barrier>,
     pub search: Option<CellSearch>,
-    pub escrow: Escrow,
+    pub refetch: Option<Refetch>,
     /// Stands for the exclusions that a snapshot had no room for. It starts with the newest epoch that this client had known before.
     pub assumed_exclusion: Option<GroupEpoch>,
 }
@@ -187,8 +186,11 @@ impl Group {
     }
 
     /// Returns the row before which the caller may forget its texts, if rows before `first_row` have expired. A text that follows
-    /// the start of the newest known epoch can have been rejected.
+    /// the start of the newest known epoch can have been rejected, and so can one for which this client is searching.
     pub fn get_settled_row(&self, first_row: u64) -> u64 {
+        if self.has_unfinished_search() && is_rule_enabled!(KeepSearchedText) {
+            return 0;
+        }
         if self.owner.is_some() { first_row.min(self.get_start_row(self.get_newest_start())) } else { first_row }
     }
 

@@ -9,7 +9,8 @@ use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
 use super::unconfirmed::{HeaderState, UnconfirmedMessage};
 use super::{
-    Action, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage, ShownMessage, Transition,
+    Action, ChunkSet, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage, ShownMessage,
+    Transition,
 };
 use crate::rules::is_rule_enabled;
 use crate::{Arrival, Watermark};
@@ -233,6 +234,12 @@ impl Outgoing {
 }
 
 impl Payload {
+    /// Iterates over the chunk of each part, with its set, its index and the number of chunks in that set.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkSet, u16, u16, &[u8])> {
+        let parts = self.parts.iter();
+        parts.map(|part| (ChunkSet { id: part.id, sealing: part.sealing }, part.index, part.count, &part.chunk[..]))
+    }
+
     /// Returns the latest time at which a message whose header it has was queued.
     pub(crate) fn find_latest_sent_time(&self) -> Option<u64> {
         self.parts.iter().filter_map(|part| Some(part.header.as_ref()?.sent_unix_millis)).max()

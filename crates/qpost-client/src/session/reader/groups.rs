@@ -175,7 +175,12 @@ impl Reader {
             // The expiry of an own line loses nothing.
             scan.remove_lines(own_id, if group.is_searching_own_cells() { first_line } else { u64::MAX });
             let has_expiry = scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog);
-            group.poll_new_epochs(&reading).into_iter().for_each(|(writer, lines)| scan.add_lines(writer, lines));
+            for (writer, lines) in group.poll_new_epochs(&reading) {
+                if writer == own_id {
+                    scan.forget_finished_cells(own_id);
+                }
+                scan.add_lines(writer, lines);
+            }
             scan.awaited_writers = records.list_withheld_counts(id)?.into_iter().map(|(writer, _)| writer).collect();
             records.store_group_scan(id, Some(&scan))?;
             records.open_group_conversation(id, group, self.identity.network)?;
@@ -299,7 +304,11 @@ impl Reader {
             match records.get_group(id)?.open_cell(SubmissionId { round, client }, &link_key, arrival.row, body) {
                 None => continue,
                 Some(_) if client == self.secret.get_id() => {
-                    records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?
+                    records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?;
+                    let group = records.get_group(id)?;
+                    if let Some(payload) = group.open_own_payload(SubmissionId { round, client }, &link_key, body) {
+                        records.record_refetched_payload((id, self.identity.network), &payload, arrival.round)?;
+                    }
                 }
                 Some(OpenedCell::Rejected { is_lost: true }) => records.set_group_loss(id, true)?,
                 Some(OpenedCell::Rejected { .. }) => {}

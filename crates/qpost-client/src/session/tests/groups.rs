@@ -394,9 +394,16 @@ impl Network {
         assert_eq!(self.list_states(1), []);
     }
 
-    fn has_released_escrow_key(&self, index: usize) -> bool {
-        let read_groups = async |client: &Client| client.store.read(|records| records.list_groups());
-        self.call_client(index, read_groups).unwrap()[0].1.has_released_escrow_key()
+    /// Returns the number of the sealed messages and of the groups' chunks that client `index` stores.
+    fn count_copies(&self, index: usize) -> usize {
+        const CIPHERTEXTS: crate::store::Table<([u8; 32], Vec<u8>)> = crate::store::Table::with_version(153, 1);
+        let count_copies = async |client: &Client| {
+            client.store.read(|records| {
+                let sets = records.list_stream_chunk_sets((records.list_group_ids()?[0], ClientId(index as u32)))?;
+                Ok(records.list_values(CIPHERTEXTS, crate::store::ALL_KEYS, 9)?.len() + sets.len())
+            })
+        };
+        self.call_client(index, count_copies).unwrap()
     }
 }
 
@@ -404,11 +411,11 @@ impl Network {
 fn rejected_text_is_held_although_its_lifetime_ends_before_its_writer_reads_its_removal() {
     let mut network = queue_rejected_text_with_lifetime();
     network.expire_delivered_text(|_| ());
-    assert!(!network.has_released_escrow_key(1), "the device decrypts a text that has disappeared");
+    assert_eq!(network.count_copies(1), 0, "S830: the device keeps a text that has disappeared");
     network.run_rounds(12.0);
     assert_eq!(network.get_group(1).membership, Membership::Removed);
     assert_eq!(network.list_held_flags(1), [true], "L607: nobody has the text");
-    assert!(!network.has_released_escrow_key(1) && !network.has_loss_notice(1));
+    assert!(network.count_copies(1) == 0 && !network.has_loss_notice(1));
     network.change_members(0, &[1], &[]);
     network.run_rounds(14.0);
     network.call_client(1, Client::erase_expired_messages).unwrap();
@@ -459,7 +466,7 @@ fn accepted_text_that_has_disappeared_does_not_return_at_the_removal_of_its_writ
         network.run_rounds(30.0);
         assert_eq!(network.list_texts(2).last().unwrap(), "accepted");
         assert_eq!((network.get_group(1).membership, network.list_states(1)), (Membership::Removed, vec![]));
-        assert!(!network.has_released_escrow_key(1) && !network.has_loss_notice(1));
+        assert!(network.count_copies(1) == 0 && !network.has_loss_notice(1));
     }
 }
 
@@ -722,20 +729,79 @@ fn restored_owner_reads_the_mailboxes_that_were_added_since_its_backup_before_it
 }
 
 #[test]
-fn backup_has_no_copy_of_a_group_text_that_has_disappeared_and_a_departure_erases_it() {
+fn neither_a_device_nor_its_backup_has_a_copy_of_a_group_text_that_has_disappeared() {
     let mut network = queue_rejected_text_with_lifetime();
     network.expire_delivered_text(|_| ());
     let backup = network.call_client(1, Client::create_backup).unwrap();
     network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
     network.run_rounds(0.001);
-    let count_copies = |network: &Network, index| {
-        const CIPHERTEXTS: crate::store::Table<([u8; 32], Vec<u8>)> = crate::store::Table::with_version(153, 1);
-        let list_copies = async |client: &Client| {
-            client.store.read(|records| records.list_values(CIPHERTEXTS, crate::store::ALL_KEYS, 9))
-        };
-        network.call_client(index, list_copies).unwrap().len()
-    };
-    assert_eq!([1, 3].map(|index| count_copies(&network, index)), [1, 0]);
-    network.leave_group(1);
-    assert_eq!(count_copies(&network, 1), 0);
+    assert_eq!([1, 3].map(|index| network.count_copies(index)), [0, 0], "S830");
+}
+
+/// Returns a group whose writer 1 is stopped. Its `text` is rejected, and has disappeared.
+fn expire_rejected_text(text: &str, while_stopped: impl FnOnce(&mut Network)) -> Network {
+    let mut network = start_group(3, &[1, 2]);
+    let id = network.get_group(0).id;
+    network.call_client(0, async |client| client.set_lifetime_seconds(id, Some(10)).await).unwrap();
+    network.run_rounds(12.0);
+    network.change_members(0, &[], &[1]);
+    // The owner stops before the writer's snapshot has left.
+    network.wait_until(4, |network| {
+        let read_groups = async |client: &Client| client.store.read(|records| records.list_groups());
+        !network.call_client(0, read_groups).unwrap()[0].1.list_writers().contains(&ClientId(1))
+    });
+    network.simulation.crash_host(network.clients[0].host);
+    network.run_rounds(2.0);
+    network.queue_group_text(1, text);
+    network.wait_until(40, |network| {
+        network.call_client(1, Client::erase_expired_messages).unwrap();
+        network.list_states(1).is_empty()
+    });
+    network.simulation.crash_host(network.clients[1].host);
+    while_stopped(&mut network);
+    [0, 1].into_iter().for_each(|index| network.simulation.restart_host(network.clients[index].host));
+    network
+}
+
+#[test]
+fn rejected_text_of_several_cells_returns_whole_after_it_has_disappeared() {
+    let text = qpost_fixtures::create_random_text(0, 12_000);
+    let mut network = expire_rejected_text(&text, |network| network.run_rounds(100.0));
+    network.wait_until(60, |network| network.get_group(1).membership == Membership::Removed);
+    network.run_rounds(20.0);
+    assert_eq!(network.list_held_flags(1), [true], "L607");
+    assert!(network.count_copies(1) == 0 && !network.has_loss_notice(1));
+    network.change_members(0, &[1], &[]);
+    network.run_rounds(14.0);
+    network.call_client(1, async |client| client.release_message(0).await).unwrap();
+    network.run_rounds(24.0);
+    assert!(network.list_texts(2).last() == Some(&text));
+}
+
+#[test]
+fn writer_is_told_of_a_rejected_text_that_has_disappeared_and_whose_cell_has_expired() {
+    let mut network = expire_rejected_text("rejected", |network| network.run_rounds_with_expiry(30, 8));
+    network.wait_until(40, |network| network.get_group(1).membership == Membership::Removed);
+    let get_state = async |client: &Client| client.store.read(|records| records.get_message_state(0).map(drop));
+    network.run_rounds(20.0);
+    assert!(network.list_states(1).is_empty() && network.has_loss_notice(1));
+    assert!(network.call_client(1, get_state).is_err(), "the text is still reported as delivered");
+}
+
+#[test]
+fn restored_owner_repeats_a_removal_that_only_a_later_member_has_read() {
+    let parameters = Parameters { retention_rounds: 40, ..create_parameters() };
+    let mut network = Network::with_parameters(3, parameters);
+    network.create_group(0, &[1]);
+    let backup = network.call_client(0, Client::create_backup).unwrap();
+    network.simulation.crash_host(network.clients[1].host);
+    network.change_members(0, &[2], &[1]);
+    network.run_rounds(10.0);
+    network.accept_group(2);
+    let (index, _) = network.confirm_expired_backup(&backup);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(30.0);
+    network.queue_group_text(index, "secret");
+    network.run_rounds(12.0);
+    assert_eq!((network.list_texts(1), network.get_group(index).member_count), (vec![], 1), "L531");
 }

@@ -1,9 +1,9 @@
 //! The stored groups. Each is a conversation under a local identifier that no client has, so it has a timeline, a draft, an
 //! outbox and an erasable key like a contact's.
 
-mod escrow;
 mod notices;
 mod receiving;
+mod rejected_texts;
 mod sending;
 
 use std::ops::RangeInclusive;
@@ -150,7 +150,7 @@ impl Transaction<'_> {
     ) -> Result<T> {
         let mut group = self.get_group(id)?;
         let (old_bytes, old_numbers) = (Zeroizing::new(encode(&group)), group.list_key_numbers());
-        let (had_expired_key, had_escrow_key) = (group.has_expired_last_key(), group.has_released_escrow_key());
+        let had_expired_key = group.has_expired_last_key();
         let output = function(self, &mut group)?;
         match (had_expired_key, group.has_expired_last_key()) {
             (false, true) => self.insert(KEY_EXPIRY_TIMES, get_group_key(id), &{ self.unix_millis })?,
@@ -166,7 +166,7 @@ impl Transaction<'_> {
         if old_bytes != Zeroizing::new(encode(&group)) {
             self.store_group(id, &group)?;
         }
-        if has_dropped_key || (had_escrow_key && !group.has_released_escrow_key()) {
+        if has_dropped_key {
             self.erase_group_states()?;
             let owner = group.owner.filter(|_| group.membership == Membership::Left);
             owner.map_or(Ok(()), |owner| self.erase_snapshot_keys(owner))?;
@@ -206,12 +206,12 @@ impl Transaction<'_> {
 
     /// Leaves or closes group `id`, and holds the texts that can no longer leave.
     pub fn leave_group(&mut self, id: ClientId) -> Result<()> {
+        self.abandon_disappeared_texts(id)?;
         self.update_group(id, |records, group| {
             group.leave_group();
             if group.may_send_texts() { Ok(()) } else { records.hold_group_texts(id, group, 0) }
         })?;
         self.get_group(id)?.owner.map_or(Ok(()), |owner| self.schedule_erasure_for_notices(owner))?;
-        self.erase_escrowed_texts(id)?;
         self.store_group_scan(id, None)?;
         self.set_group_loss(id, false)
     }

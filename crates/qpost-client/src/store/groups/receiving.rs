@@ -38,7 +38,7 @@ fn get_stream_chunk_key((group, writer): Stream, chunks: ChunkSet, index: u16) -
     (u64::from(group.0) << u32::BITS | writer_key, id, chunk)
 }
 
-fn get_stream_chunk_keys(stream: Stream, chunks: ChunkSet) -> RangeInclusive<Key> {
+pub(super) fn get_stream_chunk_keys(stream: Stream, chunks: ChunkSet) -> RangeInclusive<Key> {
     get_stream_chunk_key(stream, chunks, 0)..=get_stream_chunk_key(stream, chunks, u16::MAX)
 }
 
@@ -61,6 +61,15 @@ impl<Raw: Readable> Records<Raw> {
         Ok(counts)
     }
 
+    /// Returns the sets of which `stream` has a chunk.
+    pub fn list_stream_chunk_sets(&self, (group, writer): Stream) -> Result<Vec<ChunkSet>> {
+        let key = u64::from(group.0) << u32::BITS | u64::from(writer.0);
+        let chunks = self.list_erasable(GROUP_CHUNKS, (key, 0, 0)..=(key, u64::MAX, u64::MAX))?;
+        let mut sets = Vec::from_iter(chunks.into_iter().map(|(_, chunk)| chunk.chunks));
+        sets.dedup();
+        Ok(sets)
+    }
+
     /// Returns the lowest row of a cell of `sender` that waits for its turn in the ratchet.
     pub fn find_waiting_row(&self, sender: ClientId) -> Result<Option<u64>> {
         let cells = self.list_values(WAITING_CELLS, get_peer_keys(sender), usize::MAX)?;
@@ -69,7 +78,7 @@ impl<Raw: Readable> Records<Raw> {
 }
 
 impl Transaction<'_> {
-    fn store_group_chunk(&mut self, entry: &(Stream, StoredChunk)) -> Result<()> {
+    pub(super) fn store_group_chunk(&mut self, entry: &(Stream, StoredChunk)) -> Result<()> {
         let (stream, chunk) = entry;
         self.insert_text(GROUP_CHUNKS, get_stream_chunk_key(*stream, chunk.chunks, chunk.index), stream.0, entry)
     }

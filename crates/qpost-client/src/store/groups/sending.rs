@@ -42,8 +42,8 @@ impl Transaction<'_> {
     pub fn hold_group_texts(&mut self, id: ClientId, group: &mut Group, round: Round) -> Result<()> {
         let may_hold = self.find_peer(id)?.is_some_and(|peer| group.may_hold_texts(&peer.conversation.outgoing, round));
         let scope = if may_hold { IdleScope::All } else { IdleScope::Neighbors(Vec::new()) };
-        self.update_peer_in_scope(id, scope, |records, peer| {
-            records.recover_rejected_texts(peer, group)?;
+        let lost_ids = self.update_peer_in_scope(id, scope, |records, peer| {
+            let lost_ids = records.refetch_rejected_texts(peer, group)?;
             let held_ids =
                 if may_hold { group.list_held_texts(&peer.conversation.outgoing, round) } else { Vec::new() };
             if !held_ids.is_empty() {
@@ -56,9 +56,9 @@ impl Transaction<'_> {
                 records.events.extend(held_ids.iter().map(|&id| crate::Event::GroupTextHeld { id }));
             }
             group.update_audiences(&mut peer.conversation.outgoing);
-            Ok(())
-        })
-        .map(drop)
+            Ok(lost_ids)
+        })?;
+        self.discard_lost_texts(id, &lost_ids.unwrap_or_default())
     }
 
     /// Returns the permit for the queued parts of group `id` in `round`, unless they must wait.

@@ -11,7 +11,6 @@ use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_simulation::{fuzz_parser, fuzz_values};
 use rand::SeedableRng;
 
-use super::escrow::EscrowKey;
 use super::exclusions::MAX_EXCLUSIONS;
 use super::notice::RecipientState;
 use super::owner::{MAX_ADDITION_TIMES, MIN_SNAPSHOT_EPOCHS, RESERVED_EPOCHS};
@@ -157,7 +156,6 @@ fn snapshot_of_the_largest_group_has_every_undelivered_epoch_and_two_further_rem
             confirmed_epoch: 1 << 27,
             list_tag: [u8::MAX; 16],
             omission: Some((ClientId(60_000), Omission { epoch: 1 << 27, unix_millis: 1 << 41 })),
-            escrow_key: Some(EscrowKey::derive_key(&LIST_KEY, [0; 16], ClientId(0), 1 << 27)),
             last_removal_epoch: Some(1 << 27),
             omitted_exclusions: [1 << 27; 2],
             setting_tag: [u8::MAX; 16],

@@ -10,6 +10,7 @@ use qpost_protocol::ClientSet;
 use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use rand::RngExt;
 
+use super::super::confirmation::ReplyWait;
 use super::client::{Client, OWNER};
 use super::*;
 use crate::{MessageState, REMOVED_RULE, Rule};
@@ -535,6 +536,7 @@ impl Model {
         // The shortest timeout is half of the retention.
         let is_closing_unverified = collecting_owner.is_some_and(|group| {
             group.membership == Membership::Left
+                && group.is_awaiting_replies()
                 && first_wait_epoch + network.retention_rounds / 2 <= network.round
                 && !group.members.iter().all(|member| has_replied(client, member.id))
         });
@@ -562,7 +564,8 @@ impl Model {
                 .find(|member| member.first_epoch <= number && !has_replied(client, member.id))
                 .map(|member| member.id)
         });
-        if is_closing_unverified {
+        let ownership = client.group.as_ref().and_then(|group| group.ownership.as_ref());
+        if is_closing_unverified && ownership.is_some_and(|ownership| ownership.reply_wait == ReplyWait::TimedOut) {
             let held_now = client.held_indices.iter().filter(|&(_, &round)| round >= network.round);
             self.unverified_texts.extend(held_now.map(|(&index, _)| index));
         }
@@ -752,8 +755,15 @@ impl Model {
 
     /// Returns whether `client` has rejected the text with `index` for an exclusion of which no owner can tell its writer.
     fn is_rejected_by_unknown_exclusion(&self, client: &Client, index: usize) -> bool {
-        let mut numbers =
-            [&client.rejected_indices, &client.rejection_epochs].into_iter().filter_map(|map| map.get(&index));
+        let ownership = self.clients[0].group.as_ref().and_then(|group| group.ownership.as_ref()).unwrap();
+        let known_epochs = ownership.exclusions.get(&self.texts[index].writer).map_or(&[][..], |known| &known.epochs);
+        let is_unknown = |&&number: &&u64| known_epochs.iter().all(|known| known.0 != number);
+        let mut numbers = client
+            .rejection_epochs
+            .get(&index)
+            .filter(is_unknown)
+            .into_iter()
+            .chain(client.rejected_indices.get(&index));
         numbers.any(|&number| self.has_confirmation_since(number))
     }
 

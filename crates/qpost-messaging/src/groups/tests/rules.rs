@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 9] = [
+    let mutations: [(Rule, fn()); 10] = [
+        (Rule::KeepSearchedText, writer_forgets_no_expired_text_until_its_search_has_finished),
         (Rule::ApplyNewestList, blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told),
         (Rule::ApplyNewestList, restored_owner_repeats_a_removal_in_the_reply_of_a_later_member),
         (Rule::ReplyAfterOmission, later_member_that_a_confirmation_omits_reports_a_removal),
@@ -1193,45 +1194,19 @@ fn writer_that_has_missed_the_snapshot_before_an_addition_uses_its_key() {
     assert_eq!(poll_permit(&mut writer, &conversation, 5).unwrap().key.expose_bytes(), get_key(&owner, 2));
 }
 
-/// Returns the result of sealing a text that disappears at `writer` after a reading in `round`.
-fn escrow_text(writer: &mut Group, round: Round) -> (Round, SealedMessage) {
-    apply_reading(writer, round);
-    let (round, message_key) = writer.find_escrow_key().unwrap();
-    let recipient = qpost_protocol::contact::Contact { id: MEMBER, name: String::new(), message_key };
-    let (content, rng) = (CompressedContent::from_text("text"), &mut Rng::seed_from_u64(round));
-    (round, SealedMessage::seal_content(&recipient, MessageId(1), &content, rng))
-}
-
-/// The device is seized after round 299, and then claims to know only the first epoch, and leaves.
+/// The text was submitted in the round of the removal, and the writer is added again. It returns after the expiry of that cell.
 #[test]
-fn exclusion_opens_no_text_that_had_disappeared_before() {
+fn writer_forgets_no_expired_text_until_its_search_has_finished() {
     let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(59));
-    let mut texts = Vec::from([91, 100, 105].map(|round| escrow_text(&mut writer, round)));
-    let list_open_flags = |writer: &Group, texts: &[(Round, SealedMessage)]| {
-        Vec::from_iter(
-            texts.iter().map(|(round, sealed)| writer.open_escrowed_message(MessageId(1), *round, sealed).is_some()),
-        )
-    };
-    let deliver_snapshot = |owner: &mut Group, writer: &mut Group, round| {
-        let Notice::Snapshot(snapshot) = owner.poll_snapshot(MEMBER, SubmissionId { round, ..SUBMISSION }) else {
-            unreachable!()
-        };
-        writer.handle_snapshot(snapshot, 0);
-    };
-    apply_change(&mut owner, Change::Remove(MEMBER), 100);
-    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 101);
-    deliver_snapshot(&mut owner, &mut writer, 106);
-    assert_eq!(list_open_flags(&writer, &texts), [false, true, true]);
-    deliver_reply(&mut writer, &mut owner);
-    writer.update_audiences(&mut Outgoing::default());
-    texts.push(escrow_text(&mut writer, 290));
-    owner.handle_reply(MEMBER, (1, 0), Reply::Outdated);
-    deliver_snapshot(&mut owner, &mut writer, 300);
-    assert_eq!(list_open_flags(&writer, &texts), [false; 4]);
-    owner.handle_reply(MEMBER, (101, 0), Reply::Left);
-    apply_reading(&mut owner, 301);
-    deliver_snapshot(&mut owner, &mut writer, 302);
-    assert!(writer.has_released_escrow_key() && list_open_flags(&writer, &texts) == [false; 4]);
+    let mut conversation = Conversation::default();
+    send_text(&mut writer, &mut conversation, 3, 31).unwrap();
+    apply_change(&mut owner, Change::Remove(MEMBER), 3);
+    apply_change(&mut owner, Change::Add { id: MEMBER, is_writer: true }, 9);
+    writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 100);
+    writer.update_audiences(&mut conversation.outgoing);
+    conversation.outgoing.remove_expired_messages(writer.get_settled_row(50));
+    assert_eq!(list_held_texts_after_search(&mut writer, &mut conversation, 10), [3], "L831");
+    assert_eq!(writer.get_settled_row(50), 50);
 }
 
 /// The text was submitted in round 1, and confirmed after the removal in round 3.
@@ -1464,4 +1439,53 @@ fn text_from_after_the_round_of_an_exclusion_is_held_without_a_search() {
         writer.handle_snapshot(deliver_snapshots(&mut owner).unwrap(), 60);
         assert_eq!(writer.list_held_texts(&conversation.outgoing, 6), [4]);
     }
+}
+
+/// The user has continued without the reply of member 1, which knows of the removal of client 2.
+#[test]
+fn change_to_read_only_does_not_stop_a_late_list_from_repeating_a_removal() {
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    owner.handle_reply(OTHER, (10, 0), Reply::Joined);
+    (11..100).for_each(|round| apply_reading(&mut owner, round));
+    confirm_causes(&mut owner);
+    apply_change(&mut owner, Change::Add { id: OTHER, is_writer: false }, 100);
+    deliver_reply(&mut members[0], &mut owner);
+    assert_eq!(list_member_ids(&owner), [0, 1]);
+}
+
+/// The original has made client 2 read-only in epoch 3, and a writer in epoch 5. Member 1 has replied to both.
+#[test]
+fn restored_owner_takes_the_roles_from_the_latest_list_in_any_order() {
+    for (indices, confirmation_index) in [([0, 1], 2), ([0, 1], 0), ([1, 0], 0)] {
+        let (mut original, mut member) = create_lagging_member(&mut Rng::seed_from_u64(68));
+        let mut restored = original.clone();
+        let mut members = [3, 5].map(|round| {
+            apply_change(&mut original, Change::Add { id: OTHER, is_writer: round == 5 }, round);
+            apply_snapshots(&mut original, std::slice::from_mut(&mut member));
+            member.clone()
+        });
+        restored.handle_restore();
+        restored.handle_undecrypted_cell(ClientId(0), 30);
+        apply_reading(&mut restored, 9);
+        let (early_indices, late_indices) = indices.split_at(confirmation_index);
+        early_indices.iter().for_each(|&index| deliver_reply(&mut members[index], &mut restored));
+        restored.confirm_members().unwrap();
+        apply_reading(&mut restored, 10);
+        late_indices.iter().for_each(|&index| deliver_reply(&mut members[index], &mut restored));
+        assert!(restored.list_members().iter().all(|member| member.is_writer), "W833: {indices:?}");
+    }
+}
+
+/// The restored owner reads no list with client 3, which has the key of epoch 4 like the removed member 1.
+#[test]
+#[should_panic(expected = "S832")]
+fn removal_is_pending_while_a_writer_that_the_restored_owner_does_not_know_uses_an_earlier_key() {
+    let (mut owner, [_, _, newcomer]) = restore_owner_before_addition(false);
+    owner.request_changes(&[MEMBER, OTHER].map(Change::Remove), 0).unwrap();
+    owner.confirm_members().unwrap();
+    for round in 10..12 {
+        apply_reading(&mut owner, round);
+        deliver_snapshots(&mut owner);
+    }
+    assert!(owner.is_removal_pending() || !can_send_text(&newcomer, 12), "S832");
 }
