@@ -84,12 +84,11 @@ A model traced these further causes, on virtual time or by reading.
 The first two tests have a modelled link, since the simulated sockets take 256 KB before they block. At two fifths of the needed rate, early versions of the third and fourth fix raised the answered fetches of 16 rounds
 from 110 and 137 to 146 and 164, with seeds 1 and 2. One round of each run still had none.
 
-**Cost.** On a full link, a client whose first gateway fails gets no reply in that round, and one that has missed a version of its mailbox waits up to 4 rounds for it. A gateway keeps the
+**Cost.** On a full link, a client that has missed a version of its mailbox waits up to 4 rounds for it. A gateway keeps the
 shares of a deferred reply for up to two more rounds.
 
 Another model reviewed these fixes, and found no dependence on mail and no reuse of pads. The first version excused only t gateways, so t Byzantine ones and one slow one could hold back all later replies,
-and make an idle link count as full. Two of its findings remain. On a link that is really full, a Byzantine first gateway can withhold a reply without a fallback. A late reply of exactly a quorum of
-unchecked shares counts as an answer, so the gateway does not send that of a second attempt.
+and make an idle link count as full. Its two other findings are in [H870](H870-second-gateway-on-a-full-link.md), after which servers answer second gateways again.
 
 ## H310 and H225
 

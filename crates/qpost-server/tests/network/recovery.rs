@@ -13,7 +13,7 @@ use qpost_protocol::{ClientId, Round, ServerId};
 use qpost_server::{Observer, Phase};
 use qpost_simulation::{HostId, ProcessingTime, Simulation};
 
-use crate::cluster::{Cluster, ClusterOptions, ROUND, Server};
+use crate::cluster::{Cluster, ClusterOptions, ROUND, Server, ServerLog};
 use crate::timeline::get_commit_delay;
 
 /// The promised rounds after a fault within which new mail is read.
@@ -160,6 +160,39 @@ fn polls_are_never_unanswered_twice_in_a_row_on_links_with_two_fifths_of_the_nee
     assert!(
         unanswered_rounds.windows(2).all(|pair| pair[0] + 1 < pair[1]),
         "unanswered_rounds is {unanswered_rounds:?}"
+    );
+}
+
+/// Counts the fetches of `rounds` with two gateways that one of them has answered, and those that both have.
+fn count_answered_fetches(
+    cluster: &Cluster,
+    rounds: Range<Round>,
+    list_answered: impl Fn(&ServerLog) -> Vec<(Round, ClientId)>,
+) -> [usize; 2] {
+    let mut gateway_counts = BTreeMap::<_, [usize; 2]>::new();
+    for server in &cluster.servers {
+        let log = server.log.lock();
+        log.fetch_times.keys().for_each(|&fetch| gateway_counts.entry(fetch).or_default()[0] += 1);
+        list_answered(&log).into_iter().for_each(|fetch| gateway_counts.entry(fetch).or_default()[1] += 1);
+    }
+    gateway_counts.retain(|(round, _), _| rounds.contains(round));
+    [1, 2].map(|answer_count| gateway_counts.values().filter(|&&counts| counts == [2, answer_count]).count())
+}
+
+/// A Byzantine gateway can withhold each reply that only it has. Late replies make every client use two gateways.
+#[test]
+fn second_gateways_get_the_mailboxes_and_the_spare_capacity_of_a_full_link() {
+    let mut cluster = start_cluster(1, 10, 24);
+    limit_links(&mut cluster, 2);
+    run_until_round_time(&mut cluster, 24.0);
+    let list_mailboxes = |log: &ServerLog| {
+        Vec::from_iter(log.fetch_times.iter().filter(|(_, times)| times.len() > 1).map(|(&fetch, _)| fetch))
+    };
+    let mailbox_counts = count_answered_fetches(&cluster, 10..21, list_mailboxes);
+    let poll_counts = count_answered_fetches(&cluster, 10..21, |log| log.answered_polls.iter().copied().collect());
+    assert!(
+        mailbox_counts[1] > 2 * mailbox_counts[0] && poll_counts[1] > poll_counts[0] / 4,
+        "mailbox_counts is {mailbox_counts:?}, and poll_counts is {poll_counts:?}"
     );
 }
 

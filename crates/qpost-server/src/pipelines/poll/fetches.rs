@@ -32,6 +32,10 @@ pub struct OpenedFetch {
 }
 
 impl OpenedFetch {
+    pub fn get_client(&self) -> ClientId {
+        self.share.context.id.client
+    }
+
     fn has_polls(&self) -> bool {
         !self.share.context.header.is_mailbox_only
     }
@@ -66,9 +70,16 @@ impl OpenedFetches {
         self.fetches.get(&client).filter(|fetch| fetch.has_polls())
     }
 
-    /// Iterates over the fetch of `client`, once for each of its gateways.
-    pub fn iter_gateway_fetches(&self, client: ClientId) -> impl Iterator<Item = &OpenedFetch> {
-        self.fetches.get(&client).into_iter().chain(self.duplicates.get(&client))
+    /// Pairs each of `items` with the fetch of its client, once for each gateway. All first gateways precede the second ones:
+    /// late replies make every client add one, and on a full link its copies would displace the replies to other clients.
+    pub fn attach_fetches<T: Clone>(&self, items: impl Iterator<Item = (ClientId, T)>) -> Vec<(&OpenedFetch, T)> {
+        let (mut first_items, mut second_items) = (Vec::new(), Vec::new());
+        for (client, item) in items {
+            second_items.extend(self.duplicates.get(&client).map(|fetch| (fetch, item.clone())));
+            first_items.extend(self.fetches.get(&client).map(|fetch| (fetch, item)));
+        }
+        first_items.append(&mut second_items);
+        first_items
     }
 }
 
@@ -198,11 +209,7 @@ pub fn open_fetches(polls: &Polls, state: &LedgerState, round: Round) -> OpenedF
             }
         }
     }
-    let [fetches, mut duplicates] = select_gateways(ranked_parts);
-    // Clients add a second gateway after late replies. Its copies would then displace the replies to other clients.
-    if polls.scan_capacity.lock().has_full_link(round) {
-        duplicates.clear();
-    }
+    let [fetches, duplicates] = select_gateways(ranked_parts);
     OpenedFetches { round, batch_count, fetches, duplicates }
 }
 

@@ -41,9 +41,11 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         let fetches = opened.fetches.iter().filter(|(_, fetch)| !is_reduced || fetch.share.context.header.has_all_sums);
         let shares = fetches.filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
             let share = mailboxes.shares.compute_reply_share(client, sum_set);
-            (client, Some(mailboxes.confirmations.build_confirmation(client)), Some(share))
+            (client, (mailboxes.confirmations.build_confirmation(client), share))
         });
-        send_reply_shares(polls, opened, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);
+        let shares = opened.attach_fetches(shares).into_iter();
+        let shares = shares.map(|(fetch, (confirmation, share))| (fetch, Some(confirmation), Some(share)));
+        send_reply_shares(polls, opened.round, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);
     }
 }
 

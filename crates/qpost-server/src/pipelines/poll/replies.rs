@@ -11,7 +11,7 @@ use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PadSet, PollFormat, pad
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::fetches::OpenedFetches;
+use super::fetches::OpenedFetch;
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
 use crate::transport::Topic;
@@ -115,25 +115,24 @@ fn send_message(polls: &Polls, gateway: ServerId, shares: ReplyShares) -> usize 
 /// Pads each of `shares`, and sends one message to each of their gateways. With a `rank`, it only announces those
 /// that enough other servers send. Returns the bytes for each gateway.
 ///
-/// Each item has a client, its [`MailboxFormat::confirmation`] if `kind` is a mailbox, and this server's share if it has one.
-pub fn send_reply_shares(
+/// Each item has a fetch of `round`, its [`MailboxFormat::confirmation`] if `kind` is a mailbox, and this server's share if it has one.
+pub fn send_reply_shares<'a>(
     polls: &Polls,
-    opened: &OpenedFetches,
+    round: Round,
     kind: ReplyKind,
     rank: Option<&SenderRank>,
-    shares: impl Iterator<Item = (ClientId, Option<Confirmation>, Option<Vec<Fp>>)>,
+    shares: impl Iterator<Item = (&'a OpenedFetch, Option<Confirmation>, Option<Vec<Fp>>)>,
 ) -> Vec<(ServerId, usize)> {
     let is_light = rank.is_some_and(|rank| rank.is_light);
-    let create_message = || ReplyShares { is_light, ..ReplyShares::new(opened.round, kind) };
-    let shares = Vec::from_iter(
-        shares.flat_map(|item| opened.iter_gateway_fetches(item.0).map(move |fetch| (fetch, item.clone()))),
-    );
+    let create_message = || ReplyShares { is_light, ..ReplyShares::new(round, kind) };
+    let shares = Vec::from_iter(shares);
     let mut element_counts = BTreeMap::<_, usize>::new();
-    for (fetch, (.., share)) in &shares {
+    for (fetch, _, share) in &shares {
         *element_counts.entry(fetch.gateway).or_default() += share.as_ref().map_or(0, Vec::len);
     }
     let (mut messages, mut withheld) = (BTreeMap::new(), WithheldShares::new());
-    for (fetch, (client, confirmation, share)) in shares {
+    for (fetch, confirmation, share) in shares {
+        let client = fetch.get_client();
         let message = messages.entry(fetch.gateway).or_insert_with(create_message);
         let Some(mut share) = share else {
             message.unanswered.push(client);
@@ -162,7 +161,7 @@ pub fn send_reply_shares(
         if can_withhold && rank.is_some_and(|rank| !rank.is_sender(fetch.gateway, sender_count)) {
             message.withheld.push(client);
             withheld.insert(
-                (opened.round, kind.get_pad_set(), fetch.gateway, client),
+                (round, kind.get_pad_set(), fetch.gateway, client),
                 WithheldShare { kind, share, is_checksum_sent: false },
             );
             continue;
@@ -172,7 +171,7 @@ pub fn send_reply_shares(
     }
     {
         let mut stored = polls.withheld_shares.lock();
-        stored.retain(|&(round, ..), _| round + REPLY_ROUNDS > opened.round);
+        stored.retain(|&(stored_round, ..), _| stored_round + REPLY_ROUNDS > round);
         stored.append(&mut withheld);
     }
     messages.into_iter().map(|(gateway, message)| (gateway, send_message(polls, gateway, message))).collect()

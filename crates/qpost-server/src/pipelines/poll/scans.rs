@@ -13,10 +13,10 @@ use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::poll::get_answer_rank;
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::LONG_SCAN_END_TIME;
-use qpost_protocol::{ClientId, ClientSet, Round};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId};
 use tokio::time::Instant;
 
-use super::fetches::OpenedFetches;
+use super::fetches::{OpenedFetch, OpenedFetches};
 use super::replies::{ReplyKind, send_reply_shares};
 use super::reply_window::ReplyWindow;
 use super::row_reader::open_row_reader;
@@ -67,13 +67,24 @@ pub fn record_answered_round(polls: &Polls, round: Round) {
 
 /// Sends the gateways of `clients` that this server has no share for them.
 fn defer_fetches(polls: &Polls, scan: &Scan, clients: impl Iterator<Item = ClientId>) {
-    let shares = clients.map(|client| (client, None, None));
-    send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), shares);
+    let fetches = scan.opened.attach_fetches(clients.map(|client| (client, None)));
+    send_poll_shares(polls, scan, fetches.into_iter());
+}
+
+/// Returns the bytes for each gateway.
+fn send_poll_shares<'a>(
+    polls: &Polls,
+    scan: &Scan,
+    shares: impl Iterator<Item = (&'a OpenedFetch, Option<Vec<Fp>>)>,
+) -> Vec<(ServerId, usize)> {
+    let shares = shares.map(|(fetch, share)| (fetch, None, share));
+    send_reply_shares(polls, scan.opened.round, ReplyKind::Polls(scan.format), Some(&scan.rank), shares)
 }
 
 /// Sends `shares` in their order, as fast as the link takes them, and defers those that are left at `end_time` of the round after the next.
 async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Option<Vec<Fp>>)>, end_time: f64) {
-    let (context, round, mut shares) = (&polls.context, scan.opened.round, shares.into_iter().peekable());
+    let (context, round) = (&polls.context, scan.opened.round);
+    let mut shares = scan.opened.attach_fetches(shares.into_iter()).into_iter().peekable();
     let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
     let max_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
     // Half of the members exceed the Byzantine ones together with those that may be slow.
@@ -81,11 +92,11 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
     loop {
         let mut burst_bytes = 0;
         let burst = std::iter::from_fn(|| {
-            let (client, share) = shares.next_if(|_| burst_bytes < max_bytes)?;
+            let (fetch, share) = shares.next_if(|_| burst_bytes < max_bytes)?;
             burst_bytes += share.as_deref().map_or(0, size_of_val);
-            Some((client, None, share))
+            Some((fetch, share))
         });
-        let sent = send_reply_shares(polls, &scan.opened, ReplyKind::Polls(scan.format), Some(&scan.rank), burst);
+        let sent = send_poll_shares(polls, scan, burst);
         sent.into_iter().for_each(|(gateway, byte_count)| window.record_reply(gateway, byte_count));
         if shares.peek().is_none() {
             return;
@@ -103,11 +114,12 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
             () = context.sleep_until_round_time(round + REPLY_ROUNDS, end_time) => break,
         }
     }
-    let clients = Vec::from_iter(shares.map(|(client, _)| client));
+    let fetches = Vec::from_iter(shares.map(|(fetch, _)| fetch));
+    let clients = Vec::from_iter(fetches.iter().map(|fetch| fetch.get_client()));
     tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
     polls.record_overload(round, &clients);
     polls.scan_capacity.lock().full_link_round = Some(round);
-    defer_fetches(polls, scan, clients.into_iter());
+    send_poll_shares(polls, scan, fetches.into_iter().map(|fetch| (fetch, None)));
 }
 
 /// Scans the windows of `clients`, which are all in `tier`, and sends the shares. It ends at `end_time` of the round after the
