@@ -1,12 +1,30 @@
-# H800: servers with slow downlinks stop the commits
+# H800: servers with slow downlinks stopped the commits
 
-**Open. Found** by a model that tested the polls on shaped links, on processes. With uplinks of 8 Mbit/s, rounds of 5 s, and downlinks of 500 kbit/s at 3 of 10 servers, nothing
-committed for at least 10 rounds in 7 of 10 runs, and in 1 of 3 on release 0.4.0. Killing those servers passed 3 of 3.
+**Found** by a model that tested the polls on shaped links, on processes. With uplinks of 8 Mbit/s, rounds of 5 s, and downlinks of 500 kbit/s at 3 of 10 servers, nothing
+committed for at least 10 rounds in 7 of 10 runs, and in 1 of 3 on release 0.4.0. Killing those servers passed 3 of 3. The stop is fixed, and a slowdown remains.
 
-**Cause**, by that model's reading of the logs. The slow servers miss the `Ready` messages, fail with `BelowQuorum` at the end of the round, and announce the retry. They are t + 1, so
-`wait_for_peer_attempt` makes the others leave their running shuffle.
+**Cause.** The slow servers miss the `Ready` messages, fail with `BelowQuorum` at the end of the round, and enter the next round's attempt. They are t + 1, so
+the others left their running shuffle. One that outlasted its round thus never ended.
 
-**Not tried.** A server could stay in an attempt while a quorum of its participants has not left it.
+**Fix.** In every pipeline, a server follows more than t others only once fewer than a quorum of its attempt's participants remain. Their departure then has the effect of their crash.
 
-**Test.** `three_slow_receivers_of_10_cost_no_more_commits_than_their_crash` is expected to fail. The simulation has no separate downlink, so it charges 24 µs per received byte. With
-60 mailboxes, 12 rounds then have 3 or 4 commits, and 13 after a crash (two seeds). With 36 mailboxes they have 11 to 13. Nobody has checked that the cause is the same there.
+**Test.** `three_slow_receivers_of_10_end_no_shuffle_of_the_other_seven`. The simulation has no separate downlink, so it charges 24 µs per received byte. The tester's case passed in 2 of 2 runs,
+in which the latest commit was at most 2 rounds old.
+
+**Cost.** If the remaining quorum includes Byzantine servers that stall, its honest members leave at their own timeout, as they do when nobody has left.
+
+## What remains
+
+Slow receivers still cost more than dead ones while a shuffle takes about a round. The table has the commits of 12 rounds, one number for each seed. Ten healthy servers have 8 or 9 there,
+and the seven that survive a crash have 13, since they deal to fewer receivers.
+
+| change | 24 µs per byte | 12 µs |
+|---|---|---|
+| None | 3, 4 | Not run |
+| **The fix** | 9, 10 | 5, 8 |
+| Also no wait for stragglers that are in a later attempt | 6, 10, 9 | 6, 8, 8 |
+| That, and none for those that the previous manifest omitted | 12, 12, 11 | 9, 9, 4 |
+| The fix, and a wait in only every fourth attempt for those that have missed two | 9, 10, 10, 11 | 7, 8, 5, 6 |
+
+Each attempt waits about 2 s for the slow servers. Those that enter in time can also lead or deal, and then delay or fail it. The fourth row was not kept: it leaves that second cause, and one
+omission would end the waits for an honest server with a long round trip for good. `three_slow_receivers_of_10_cost_no_more_commits_than_their_crash` is unchanged, and still expected to fail.

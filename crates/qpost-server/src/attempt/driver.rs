@@ -2,7 +2,7 @@
 //!
 //! A server enters an attempt at its pipeline's start time, after its previous attempt failed, or when more
 //! than t servers have entered it, since one of those is honest. No timeout runs until a quorum has
-//! entered, so a server that fails alone does not run ahead of the others.
+//! entered, so a server that fails alone does not run ahead of the others. It follows nobody out of an attempt that still has a quorum.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -204,14 +204,12 @@ impl<'a> Attempt<'a> {
                 () = self.wait_for_deadline(factor * self.timeouts.attempt) => Err(AttemptError::Timeout("the attempt")),
             }
         };
-        // Servers that a manifest omits enter the retry without knowing whether this attempt has failed.
-        let is_counted = |id| self.participants.get().is_none_or(|servers| servers.contains(id));
         let result = tokio::select! {
             biased;
             never = self.announce_attempt() => match never {},
             result = run => result,
             never = self.answer_queries() => match never {},
-            next = driver::wait_for_peer_attempt(self.driver, self.id.get_successor(), is_counted) => {
+            next = self.wait_until_superseded() => {
                 // The others have timed out first, so this server does not learn the cause. It may lead the next round.
                 if next.round == self.id.round && self.driver.topic == Topic::Poll && self.trace.lock().leader.is_some() {
                     self.driver.history.extend_allowance(self.context.get_round());

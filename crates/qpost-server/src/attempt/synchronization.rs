@@ -7,7 +7,8 @@ use qpost_protocol::codec::encode;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::{Instant, timeout};
 
-use super::inbox::{InboxState, MessageKind};
+use super::driver::wait_for_peer_attempt;
+use super::inbox::{AttemptId, InboxState, MessageKind};
 use super::links::LinkStatus;
 use super::{Attempt, AttemptError};
 use crate::transport::Topic;
@@ -115,8 +116,22 @@ impl Attempt<'_> {
         }
     }
 
+    /// Waits until more than t servers are in a later attempt, and those in this one are no quorum. Returns that attempt.
+    ///
+    /// Servers that receive slowly fail alone, and can be more than t. Their departure must cost no more than their crash.
+    pub(super) async fn wait_until_superseded(&self) -> AttemptId {
+        // Servers that a manifest omits enter the retry without knowing whether this attempt has failed.
+        let is_participant = |id| self.participants.get().is_none_or(|servers| servers.contains(id));
+        let next = wait_for_peer_attempt(self.driver, self.id.get_successor(), is_participant).await;
+        self.wait_for_value(|state| {
+            let remaining_count = self.find_ready_servers(state).iter().filter(|&id| is_participant(id)).count();
+            (remaining_count < self.quorum).then_some(next)
+        })
+        .await
+    }
+
     /// Completes once so many servers have left for a later attempt that the others are no quorum. Those can be too few
-    /// for [`wait_for_peer_attempt`](super::driver::wait_for_peer_attempt), and would wait for every leader's timeout.
+    /// for [`wait_for_peer_attempt`], and would wait for every leader's timeout.
     pub(super) async fn wait_for_quorum_loss(&self) -> AttemptError {
         self.wait_for_value(|state| {
             let candidates = self.get_candidates();

@@ -248,6 +248,17 @@ fn count_commits_beside_slow_receivers(seed: u64, per_byte: Option<Duration>) ->
     cluster.servers[0].log.lock().commits.len() - start_count
 }
 
+/// A shuffle takes over a round. The slow servers are t + 1, and leave for the next round's attempt while it runs.
+#[test]
+fn three_slow_receivers_of_10_end_no_shuffle_of_the_other_seven() {
+    let [healthy_count, slow_count] =
+        [0, 24].map(|micros| count_commits_beside_slow_receivers(1, Some(Duration::from_micros(micros))));
+    assert!(
+        healthy_count >= 7 && slow_count + 2 >= healthy_count,
+        "slow_count is {slow_count}, and healthy_count is {healthy_count}"
+    );
+}
+
 #[test]
 #[should_panic(expected = "H800")]
 fn three_slow_receivers_of_10_cost_no_more_commits_than_their_crash() {
