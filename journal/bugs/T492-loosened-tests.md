@@ -32,6 +32,8 @@ The tests with † have no fix. They need fewer bytes in a slow shuffle, and a c
 | babfa17c | The deadline counts later cells of senders that have fewer. | They go first by the rule against floods. The allowance is bounded by the late sender's own cells, and is zero for a single message, which a unit test shows. |
 | 3572bd63 | The deadline counts the cells of groups. | They take polls like other cells. It had no test, and now has `cells_of_a_group_extend_the_deadline_only_while_they_can_take_polls`. |
 
+With the partitions, the model of `qpost-mpc`'s round tests compared only their sum. It now compares every stored partition of every mailbox too.
+
 ## Changes to the message model since that release
 
 | change | verdict, from the diff |

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_field::{Fp, Matrix, add_assign};
+use qpost_field::{Fp, Matrix, add_assign, add_scaled};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{
     Destination, InputGroup, Lanes, Layout, MailboxShares, MpcError, Preparation, PreparedShuffle, PreviousMailboxes,
@@ -91,6 +91,8 @@ pub struct World {
     pub line_count: u64,
     /// The expected sums of each mailbox that is not empty.
     pub delivered: BTreeMap<ClientId, Vec<Fp>>,
+    /// The client, the partition and the sums of each cell among those that a commit has delivered.
+    cell_sums: Vec<(ClientId, usize, Vec<Fp>)>,
 }
 
 impl World {
@@ -110,6 +112,7 @@ impl World {
             row_count: 7,
             line_count: 556,
             delivered: BTreeMap::new(),
+            cell_sums: Vec::new(),
         }
     }
 
@@ -287,6 +290,7 @@ impl World {
         let mut entries = layout.lines.read_entries(lines);
         assert_eq!((indices.len(), entries.len()), (messages.len(), if is_legacy { 0 } else { messages.len() }));
         let indices = Vec::from_iter(messages.iter().map(|message| indices[&message.body[CIPHERTEXT_ELEMENTS]]));
+        self.cell_sums.iter_mut().for_each(|(_, partition, _)| *partition %= usize::from(self.partition_count));
         for (Message { body, recipient }, &index) in messages.iter().zip(&indices) {
             let position = Position::from_linear_index(self.row_count * COLUMN_COUNT as u64 + index as u64);
             let (mut sums, value) = (vec![Fp::ZERO; MAILBOX_ELEMENTS], position.to_element());
@@ -304,6 +308,7 @@ impl World {
             }
             if let Some(recipient) = *recipient {
                 add_assign(self.delivered.entry(recipient).or_insert_with(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]), &sums);
+                self.cell_sums.push((recipient, (self.line_count % u64::from(self.partition_count)) as usize, sums));
             }
         }
         self.row_count += layout.get_row_count();
@@ -325,20 +330,36 @@ impl World {
         shuffled.into_keys().collect()
     }
 
+    /// Returns the expected sums of each partition of `client`. The first also has those that no commit has delivered.
+    fn list_expected_partitions(&self, client: ClientId) -> Vec<Vec<Fp>> {
+        let mut partitions = vec![vec![Fp::ZERO; MAILBOX_ELEMENTS]; self.partition_count.into()];
+        self.delivered.get(&client).inspect(|sums| add_assign(&mut partitions[0], sums));
+        for (_, partition, sums) in self.cell_sums.iter().filter(|cell| cell.0 == client) {
+            add_scaled(&mut partitions[0], -Fp::ONE, sums);
+            add_assign(&mut partitions[*partition], sums);
+        }
+        partitions
+    }
+
+    /// Asserts the sums of each stored partition, and those of each reply.
     fn verify_mailboxes(&self) {
         let layout = self.mailboxes.values().next().expect("the mailboxes have holders").get_layout();
         let clients = (0..self.parameters.client_capacity as u32).map(ClientId);
-        let get_shares = |own: &MailboxShares| {
-            clients.clone().flat_map(|client| own.compute_reply_share(client, SumSet::All)).collect()
+        let open_segments = |get_share: &dyn Fn(&MailboxShares, ClientId) -> Vec<Fp>| {
+            let get_shares = |own| clients.clone().flat_map(|client| get_share(own, client)).collect();
+            let shares = self.mailboxes.iter().map(|(&id, own)| (id, get_shares(own))).collect();
+            let elements =
+                reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
+            let segments = elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes);
+            Vec::from_iter(segments.map(|segment| segment[..MAILBOX_ELEMENTS].to_vec()))
         };
-        let shares = self.mailboxes.iter().map(|(&id, own)| (id, get_shares(own))).collect();
-        let elements =
-            reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
-        for (client, mailbox) in
-            clients.clone().zip(elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes))
-        {
+        let partitions = open_segments(&|own, client| own.get_share(client).to_vec());
+        let replies = open_segments(&|own, client| own.compute_reply_share(client, SumSet::All));
+        assert_eq!(partitions.len(), self.parameters.client_capacity * usize::from(self.partition_count));
+        for ((client, stored), reply) in clients.zip(partitions.chunks(self.partition_count.into())).zip(replies) {
+            assert!(stored == self.list_expected_partitions(client), "a partition of client {client} is wrong");
             let expected = self.delivered.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
-            assert!(mailbox[..MAILBOX_ELEMENTS] == expected, "the mailbox of client {client} is wrong");
+            assert!(reply == expected, "the mailbox of client {client} is wrong");
         }
     }
 

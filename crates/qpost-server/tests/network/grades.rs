@@ -92,6 +92,7 @@ fn members_that_alternate_between_prompt_and_silent_cause_completions_but_no_spa
 }
 
 /// The links need about 1.2 relay timeouts for 14 whole uploads, so late acknowledgements raise the next first grade too.
+/// Unlike on faster links, the fourth round thus needs no completion. The fifth expects its two silent members, and the sixth has four.
 #[test]
 fn completions_that_outlast_the_relay_timeout_save_in_their_round_without_a_spare_gateway() {
     assert_eq!(count_relayed_messages(1_200_000), [1, 2, 1, 1, 1, 2].map(|send_count| 14 * send_count));
