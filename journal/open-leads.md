@@ -34,8 +34,6 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
   - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
 - **Servers and the organizer's tools**
-  - A replacement that joins before the dead server has missed a commit raises the peak. After two of those, 10 servers stalled when 30% stopped (one run).
-  - Replacing 3 of 19 servers may raise t from 3 to 4.
   - With lost rows, `server status` says that the server is not helping although mail is delivered, and growth stops (seen in a run).
   - A `revoke-online` that fails for one name leaves the others out of the members file.
   - Root's `server init` and `set-address` on another account's directory cannot read a grant with mode 0600 (seen in a run).

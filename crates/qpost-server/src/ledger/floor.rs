@@ -33,8 +33,9 @@ pub struct MemberPeak {
     /// The stage and the count of each commit that no later one has reached. The counts decrease strictly, so there are at
     /// most as many entries as servers.
     pub(super) samples: VecDeque<(u64, usize)>,
-    /// The stage at which each recent server was removed by its notice of departure, or replaced by a new server.
-    pub(super) notice_stages: BTreeMap<ServerId, u64>,
+    /// For the last [`DEPARTURE_COMMITS`] commits, the stage at which each member joined as a new server, and at which each other
+    /// server was removed while it was recent. The rules of version 4 record only removals by a notice of departure.
+    pub(super) change_stages: BTreeMap<ServerId, u64>,
 }
 
 impl MemberPeak {
@@ -55,24 +56,24 @@ impl LedgerState {
         self.member_peak.get_max_count().max(self.members.len())
     }
 
-    /// Returns the servers that the floor refers to. The peak lacks the new servers that have replaced recent ones, which
-    /// may only sleep. Without them, a join before a group is silent would cost that group one more member than a later join.
-    fn count_floor_servers(&self) -> usize {
-        let removed = self.member_peak.notice_stages.keys().filter(|id| !self.members.contains_key(id));
-        let recent_count = if self.rules >= Rules::V5 { self.members.len() + removed.count() } else { 0 };
-        self.get_peak_member_count().max(recent_count)
+    /// Returns the new servers that have joined within [`DEPARTURE_COMMITS`] commits.
+    fn count_newcomers(&self) -> usize {
+        let newcomers = self.member_peak.change_stages.keys().filter(|id| self.members.contains_key(id));
+        if self.rules >= Rules::V5 { newcomers.count() } else { 0 }
     }
 
-    /// Returns by how many the members exceed the floor.
+    /// Returns by how many the members exceed the floor. Newcomers do not count, so the floor keeps as many of an absent group
+    /// whether they join before or after it becomes silent.
     pub(super) fn count_members_above_floor(&self) -> usize {
-        self.members.len().saturating_sub(get_member_floor(self.count_floor_servers()))
+        let member_count = self.members.len() - self.count_newcomers();
+        member_count.saturating_sub(get_member_floor(self.member_peak.get_max_count().max(member_count)))
     }
 
     /// Returns whether a new server replaces a recent one below the peak. That must leave the floor intact, unless a whole group
     /// is already silent, so that the recent server is no part of it.
     pub(super) fn can_replace_recent_member(&self) -> bool {
         self.rules < Rules::V5
-            || self.members.len() >= get_member_floor(self.count_floor_servers() + 1)
+            || self.count_members_above_floor() > 0
             || self.count_present_and_silent().1 >= self.count_kept_group_members().max(1)
     }
 
@@ -107,12 +108,10 @@ impl LedgerState {
         }
     }
 
-    /// Returns whether a new server waits until the inactive members are silent, instead of replacing one. That needs removals within
+    /// Returns whether a new server waits until the inactive members are silent, instead of replacing one. That needs a join within
     /// the last [`DEPARTURE_COMMITS`] commits, so members that miss commits in turn cannot stop the joins.
     pub(super) fn must_await_silence(&self) -> bool {
-        self.members.len() < get_member_floor(self.count_floor_servers() + 1)
-            && self.count_floor_servers() > self.members.len()
-            && self.are_inactive_members_needed()
+        self.count_members_above_floor() == 0 && self.count_newcomers() > 0 && self.are_inactive_members_needed()
     }
 
     fn are_inactive_members_needed(&self) -> bool {
@@ -123,10 +122,10 @@ impl LedgerState {
         let present_count = self.members.len() - absent_count;
         // The rounding of 30% makes `has_turn_quorum` need one more member after some joins, and a removal is final.
         let needs_all = |join_count| !self.has_turn_quorum(present_count + join_count, absent_count.saturating_sub(1));
+        let is_below_peak = |join_count: &usize| present_count + join_count < self.member_peak.get_max_count();
         self.rules >= Rules::V5
-            && present_count + 1 < self.member_peak.get_max_count()
             && self.has_turn_quorum(present_count + 1, absent_count)
-            && (1..=ROUNDING_PERIOD_JOINS).any(needs_all)
+            && (1..=ROUNDING_PERIOD_JOINS).take_while(is_below_peak).any(needs_all)
             && self.survives_loss_of_silent(self.members.len() + 1)
     }
 
@@ -146,17 +145,21 @@ impl LedgerState {
         earlier.iter().take(surplus_count).map(|(id, _)| **id).collect()
     }
 
-    /// Removes the silent members above the peak as others become silent, or once they are too few for a change of turn.
+    /// Removes the silent members above the peak as others become silent, or once they are too few for a change of turn. Once
+    /// the others reach the peak, each newcomer replaces one.
     pub(super) fn remove_surplus_members(&mut self) {
         let is_newly_silent = |member: &&Member| member.missed_commit_count == DEPARTURE_COMMITS;
         let displaced_count = self.members.values().filter(is_newly_silent).count();
         let displaced: ServerSet = self.list_surplus_members().into_iter().take(displaced_count).collect();
         self.remove_members(|id, _| displaced.contains(id));
         let (present_count, silent_count) = self.count_present_and_silent();
-        if self.rules >= Rules::V5 && !self.has_turn_quorum(present_count, silent_count) {
-            let surplus_count = self.members.len().saturating_sub(self.member_peak.get_max_count());
+        if self.rules >= Rules::V5 {
+            let peak_count = self.member_peak.get_max_count();
+            let replaced_count = if present_count >= peak_count { self.count_newcomers() } else { 0 };
+            let max_count = if self.has_turn_quorum(present_count, silent_count) { replaced_count } else { usize::MAX };
             let silent = self.members.iter().filter(|(_, member)| member.is_silent());
-            let removed: ServerSet = silent.take(surplus_count).map(|(&id, _)| id).collect();
+            let removed: ServerSet =
+                silent.take(self.members.len().saturating_sub(peak_count).min(max_count)).map(|(&id, _)| id).collect();
             self.remove_members(|id, _| removed.contains(id));
         }
     }
@@ -171,20 +174,45 @@ impl LedgerState {
         let removable = silent.iter().enumerate().filter(|(index, (_, member))| {
             index + kept_count < silent.len() || !kept_absences.contains(&member.missed_commit_count.into())
         });
-        let removed: ServerSet = removable.take(self.count_members_above_floor()).map(|(_, (id, _))| **id).collect();
+        // Newcomers count against a member that was already silent, unless it is one of the kept group.
+        let max_counts = [
+            self.count_members_above_floor(),
+            self.members.len().saturating_sub(get_member_floor(self.get_peak_member_count())),
+        ];
+        let mut removed = ServerSet::default();
+        for (_, (id, member)) in removable {
+            if removed.len() < max_counts[usize::from(member.missed_commit_count > DEPARTURE_COMMITS)] {
+                removed.insert(**id);
+            }
+        }
         self.remove_members(|id, _| removed.contains(id));
+    }
+
+    /// Returns the servers that had joined by the commit `age` commits ago, and have taken part in it or a later one.
+    fn count_servers_since(&self, age: u32) -> usize {
+        let change_stages = &self.member_peak.change_stages;
+        let has_changed = |id| change_stages.get(id).is_some_and(|stage| self.stage - stage < age.into());
+        let members = self.members.iter().filter(|(id, member)| member.missed_commit_count <= age && !has_changed(*id));
+        members.count() + change_stages.keys().filter(|id| !self.members.contains_key(id) && has_changed(*id)).count()
     }
 
     /// Adds the recent servers at the commit of this stage to the sliding maximum.
     pub(super) fn record_member_peak(&mut self) {
         let (stage, peak_commit_count, peak) = (self.stage, self.get_peak_commit_count(), &mut self.member_peak);
         peak.samples.retain(|&(sample_stage, _)| stage - sample_stage < peak_commit_count);
-        peak.notice_stages.retain(|id, notice_stage| {
-            stage - *notice_stage < DEPARTURE_COMMITS.into() && !self.members.contains_key(id)
+        peak.change_stages.retain(|id, change_stage| {
+            stage - *change_stage < DEPARTURE_COMMITS.into()
+                && (self.rules >= Rules::V5 || !self.members.contains_key(id))
         });
-        let member_count = self.members.values().filter(|member| !member.is_silent()).count();
-        // Others may have replaced the servers that gave notice, so these only sustain a peak.
-        let count = member_count.max(peak.get_max_count().min(member_count + peak.notice_stages.len()));
+        let member_count = self.count_present_and_silent().0;
+        let recent_count = member_count + self.member_peak.change_stages.len() - self.count_newcomers();
+        // A new server may be the replacement of one that has not taken part since, so the two together only sustain a peak.
+        let proven_count = match self.rules {
+            Rules::V4 => member_count,
+            Rules::V5 => (0..DEPARTURE_COMMITS).map(|age| self.count_servers_since(age)).fold(0, usize::max),
+        };
+        let peak = &mut self.member_peak;
+        let count = proven_count.max(peak.get_max_count().min(recent_count));
         peak.samples.retain(|&(_, earlier_count)| earlier_count > count);
         peak.samples.push_back((stage, count));
     }

@@ -11,6 +11,7 @@ use qpost_protocol::wire::Refusal;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
+use super::floor::get_member_floor;
 use super::incarnations::IncarnationRecord;
 use super::state::{LedgerState, Rules};
 use super::transactions::{ANNOUNCEMENT_ROUNDS, require_condition};
@@ -123,7 +124,7 @@ impl LedgerState {
     fn select_replaced_member(&self, server: &ServerAdmission) -> Option<ServerId> {
         let is_new = self.is_new_server(server);
         // Silent members may have just returned, and servers that return together must not replace each other.
-        if self.members.len() < self.get_peak_member_count() {
+        if self.members.len() < self.get_peak_member_count() && (is_new || !self.must_keep_threshold(server)) {
             let failed = self.members.iter().find(|(_, member)| is_new && !member.is_active() && !member.is_silent());
             return failed.map(|(&id, _)| id).filter(|_| self.can_replace_recent_member());
         }
@@ -141,6 +142,16 @@ impl LedgerState {
                 && (is_new || self.check_threshold_rise(server, self.derive_join_threshold(None)).is_ok())
         };
         self.find_replaced_member().map_or_else(|| self.find_spare_member(server), |id| (!is_kept(&id)).then_some(id))
+    }
+
+    /// Returns whether the former member `server` joins as at the peak, because it would raise t although the floor needs no further
+    /// member or the stored mail allows no higher t. The peak of servers that take turns can exceed every earlier membership.
+    fn must_keep_threshold(&self, server: &ServerAdmission) -> bool {
+        let threshold = self.derive_join_threshold(None);
+        self.rules >= Rules::V5
+            && threshold > self.threshold
+            && (self.members.len() >= get_member_floor(self.get_peak_member_count())
+                || self.check_threshold_rise(server, threshold).is_err())
     }
 
     fn is_new_server(&self, server: &ServerAdmission) -> bool {
@@ -237,12 +248,14 @@ impl LedgerState {
     }
 
     pub(super) fn add_member(&mut self, server: &ServerAdmission) {
-        if let Some(replaced) = self.select_replaced_member(server) {
-            if self.find_replaced_recent_member(server).is_some() {
-                self.member_peak.notice_stages.insert(replaced, self.stage);
-            }
-            self.remove_members(|id, _| id == replaced);
+        let replaced = self.select_replaced_member(server);
+        if self.rules >= Rules::V5 {
+            let recent = replaced.filter(|id| !self.members[id].is_silent());
+            let changed = recent.into_iter().chain(self.is_new_server(server).then(|| server.get_id()));
+            self.member_peak.change_stages.remove(&server.get_id());
+            self.member_peak.change_stages.extend(changed.map(|id| (id, self.stage)));
         }
+        self.remove_members(|id, _| Some(id) == replaced);
         if !self.is_returning_holder(server) {
             self.row_holders.repaired_servers.remove(server.get_id());
         }
@@ -295,7 +308,7 @@ impl LedgerState {
             && 5 * self.get_active_members().len() < 4 * self.members.len()
             && self.count_members_above_floor() > 0
         {
-            self.member_peak.notice_stages.insert(departure.server, self.stage);
+            self.member_peak.change_stages.insert(departure.server, self.stage);
             self.remove_members(|id, _| id == departure.server);
         }
     }

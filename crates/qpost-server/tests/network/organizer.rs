@@ -390,28 +390,45 @@ fn survey_restarted_part(cluster: &mut Cluster) -> qpost_admin::restart::Survey 
     cluster.simulation.run_task(cluster.organizer_host, 30 * ROUND, run_survey).unwrap().unwrap()
 }
 
-/// A minority of eight has re-encoded its rows, and lost three servers. The 25 founders keep t = 5, under which five holders are too few.
-#[test]
-fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names() {
-    let mut cluster = split_servers(22, 8, 28);
+/// The minority of a split has re-encoded its rows, and delivered a text for client 1.
+fn deliver_text_in_minority(minority_count: usize, server_count: usize) -> Cluster {
+    let mut cluster = split_servers(22, minority_count, server_count);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     let clients = Vec::from_iter(cluster.clients.iter().map(|&(host, _)| host));
-    cluster.simulation.partition_hosts(&[&hosts[..8], &clients].concat(), &hosts[8..]);
-    (0..8).for_each(|server| cluster.restart_server(server));
+    cluster.simulation.partition_hosts(&[&hosts[..minority_count], &clients].concat(), &hosts[minority_count..]);
+    (0..minority_count).for_each(|server| cluster.restart_server(server));
     cluster.start_client(0);
     cluster.send_text(0, 1);
     cluster.run_rounds(20);
     assert_eq!(cluster.clients[0].1.lock().delivered_count, 1);
     cluster.stop_client(0);
-    cluster.crash_servers(5..8);
-    cluster.run_rounds(2);
-    let survey = survey_restarted_part(&mut cluster);
+    cluster
+}
+
+/// The 25 founders would keep t = 5, under which five holders are too few. Returns the order with the threshold that the plan names.
+fn sign_row_saving_restart(cluster: &mut Cluster) -> qpost_admin::OrderFile {
+    let survey = survey_restarted_part(cluster);
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
     assert!(plan.threshold == 5 && plan.count_lost_rows(&survey.ledger) > 0, "plan is {plan:?}");
     let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
     let (order, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
     assert_eq!((plan.omitted_count, lower_plan.omitted_count), (0, 20));
+    order
+}
+
+#[test]
+fn restart_of_a_running_minority_of_five_would_keep_its_rows_under_the_threshold_that_the_plan_names() {
+    sign_row_saving_restart(&mut deliver_text_in_minority(5, 25));
+}
+
+/// A minority of eight has lost three servers.
+#[test]
+fn restart_of_a_selected_minority_keeps_its_rows_under_the_threshold_that_the_plan_names() {
+    let mut cluster = deliver_text_in_minority(8, 28);
+    cluster.crash_servers(5..8);
+    cluster.run_rounds(2);
+    let order = sign_row_saving_restart(&mut cluster);
     cluster.submit_order(order).unwrap();
     cluster.simulation.heal_partitions();
     cluster.wait_for_status(0, 80, |status| (status.member_count, status.threshold) == (25, 5));

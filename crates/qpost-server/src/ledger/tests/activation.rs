@@ -165,7 +165,7 @@ fn earlier_rules_delay_no_join_for_signers_count_no_replaced_member_and_keep_unr
     state.run_rounds(1, &create_set(0..16));
     state.run_rounds(2, &create_set(4..16));
     state.try_join(16).unwrap();
-    assert!(state.member_peak.notice_stages.is_empty());
+    assert!(state.member_peak.change_stages.is_empty());
     state.run_rounds(7, &create_set(4..17));
     assert_eq!(state.members.len(), 15);
 
@@ -175,4 +175,37 @@ fn earlier_rules_delay_no_join_for_signers_count_no_replaced_member_and_keep_unr
     state.run_probe(0..13);
     state.try_transaction(create_order(Order::SetParameters(state.sign_next_parameters(Some(2))))).unwrap();
     assert_eq!(state.members.len(), 18);
+}
+
+/// Applies a fixed sequence of absences, notices and joins, and returns the digest of the last state.
+fn replay_membership_changes(server_count: u16) -> String {
+    let mut state =
+        LedgerState::from_genesis(get_network(), &create_genesis(server_count, create_parameters(server_count)));
+    let (mut end, mut absent) = (server_count, ServerSet::default());
+    for step in 0..400_u32 {
+        let bytes = hash_value("membership step", &(server_count, step));
+        let id = end - 1 - u16::from(bytes[1]) % server_count;
+        match bytes[0] % 8 {
+            0 | 1 if 10 * absent.intersection(&state.get_member_set()).len() < 3 * state.members.len() - 9 => {
+                _ = (bytes[2] % 2 == 0).then(|| state.try_leave(id));
+                absent.insert(ServerId(id));
+            }
+            2 | 3 => {
+                absent.remove(ServerId(id));
+                _ = state.try_join(id);
+            }
+            4 if bytes[2] < 100 => end += u16::from(state.try_join(end).is_ok()),
+            _ => state.run_rounds(1, &state.get_member_set().difference(&absent)),
+        }
+    }
+    blake3::Hash::from_bytes(state.compute_digest()).to_string()[..16].to_owned()
+}
+
+/// The digests are those that the same function returns in the source of 0.4.0.
+#[test]
+fn membership_changes_before_the_activation_give_the_states_of_0_4_0() {
+    assert_eq!(
+        [10, 20, 50].map(replay_membership_changes),
+        ["cd7e370fae9925f2", "02871f4382225ae8", "1a4c2696d1785cd8"]
+    );
 }

@@ -107,7 +107,7 @@ fn peak_has_at_most_one_sample_per_size() {
     for live_count in (70..=100).rev() {
         state.record_commits(40, &create_set(0..live_count));
     }
-    assert_eq!((state.member_peak.samples.len(), state.member_peak.notice_stages.len()), (31, 0));
+    assert_eq!((state.member_peak.samples.len(), state.member_peak.change_stages.len()), (31, 0));
 }
 
 #[test]

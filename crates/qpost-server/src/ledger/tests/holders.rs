@@ -392,11 +392,6 @@ fn departed_key_holder_returns_although_its_open_epoch_limits_the_threshold() {
     let mut state = create_genesis_state(5);
     state.join_with_handovers(5..9);
     state.run_rounds(5, &create_set(0..3).union(&create_set(5..9)));
-    if state.rules >= Rules::V5 {
-        // A change of turn needs both absent members, so no join replaces them before the peak has expired.
-        assert_eq!(state.try_join(9), DELAYED);
-        state.member_peak = Default::default();
-    }
     state.join_with_handovers(9..11);
     state.run_rounds(2, &state.get_member_set());
     [0..3, 5..11].into_iter().for_each(|ids| state.report_rows(ids));

@@ -175,7 +175,6 @@ fn graceful_restarts_after_growth_during_a_turn_remove_no_sleeping_member() {
 }
 
 #[test]
-#[should_panic(expected = "H776")]
 fn any_70_percent_include_a_ledger_quorum_at_the_second_change_of_turn_after_a_join() {
     let (mut state, all) = (create_minute_state(16), create_set(0..17));
     let create_server = |id: u16| create_admission(id, &format!("operator{id}"));
@@ -208,4 +207,163 @@ fn survives_turn_after_a_succession(rules: Rules) -> bool {
 fn successor_that_starts_before_its_predecessor_stops_displaces_no_sleeping_member_of_ten() {
     let results = [Rules::V4, Rules::V5].map(survives_turn_after_a_succession);
     assert!(results[1], "H777: 7 of 10 servers decide no block; the results by rules are {results:?}");
+}
+
+/// The ledger cannot tell whether servers 0 to 2 sleep and server 3 has left, or the reverse. Seven servers run in either case.
+#[test]
+fn no_membership_suits_both_a_succession_during_a_turn_of_ten_and_a_turn_after_losses() {
+    let (present, sleeping) = (create_set(4..11), create_set(0..3));
+    let after_succession = |stopped: &ServerSet| present.difference(stopped).union(&sleeping);
+    let after_losses = |stopped: &ServerSet| present.difference(stopped).union(&create_set(3..4));
+    let subsets = Vec::from_iter(
+        (0..1 << 11)
+            .map(|bits: u16| (0..11).filter(|index| bits >> index & 1 == 1).map(ServerId).collect::<ServerSet>()),
+    );
+    let list_stopped =
+        |count| Vec::from_iter(subsets.iter().filter(|set| set.len() == count && set.is_subset(&present)));
+    let (stopped_triples, stopped_singles) = (list_stopped(3), list_stopped(1));
+    for members in &subsets {
+        let has_quorum = |running: ServerSet| 3 * members.intersection(&running).len() > 2 * members.len();
+        let suits_succession = stopped_triples.iter().copied().map(after_succession).all(has_quorum);
+        let suits_losses = stopped_singles.iter().copied().map(after_losses).all(has_quorum);
+        // Without the present servers, a membership decides nothing before the change.
+        assert!(!(suits_succession && suits_losses && has_quorum(present.clone())), "members is {members:?}");
+    }
+}
+
+/// A ledger on which only the rules of the floor delay a join.
+#[derive(Clone)]
+struct FloorModel<'a> {
+    state: LedgerState,
+    admissions: &'a [ServerAdmission],
+    has_notices: bool,
+}
+
+impl<'a> FloorModel<'a> {
+    fn new(server_count: u16, admissions: &'a [ServerAdmission], has_notices: bool) -> Self {
+        let mut state = create_minute_state(server_count);
+        state.record_commits(1, &create_set(0..server_count));
+        state.chain.signer_ids = create_set(0..admissions.len() as u16);
+        Self { state, admissions, has_notices }
+    }
+
+    fn stop_servers(&mut self, servers: &ServerSet) {
+        for server in servers.iter().filter(|_| self.has_notices) {
+            let departure = Departure { server, round: self.state.stage };
+            if self.state.is_departure_allowed(&departure) {
+                self.state.record_departure(&departure);
+            }
+        }
+    }
+
+    /// Each of `running` that is no member asks to join before each commit.
+    fn run_commits(&mut self, commit_count: usize, running: &ServerSet) {
+        for _ in 0..commit_count {
+            for id in running.difference(&self.state.get_member_set()).iter() {
+                let server = &self.admissions[usize::from(id.0)];
+                if self.state.check_join(server) != Err(Refusal::JoinDelayed) {
+                    self.state.add_member(server);
+                }
+            }
+            self.state.record_commits(1, running);
+        }
+    }
+
+    /// Returns the first 30% of `server_count` servers among `candidates`, members first.
+    fn select_group(&self, candidates: &ServerSet, server_count: usize) -> ServerSet {
+        let members = self.state.get_member_set();
+        let (inside, outside) = (candidates.intersection(&members), candidates.difference(&members));
+        inside.iter().chain(outside.iter()).take(3 * server_count / 10).collect()
+    }
+}
+
+fn create_admissions() -> Vec<ServerAdmission> {
+    (0..140).map(|id| create_admission(id, &format!("operator{id}"))).collect()
+}
+
+/// The servers never all run together. Those that the floor has removed return before or after the first commit of a turn.
+#[test]
+fn growth_by_up_to_15_percent_leaves_a_ledger_quorum_at_each_later_change_of_turn() {
+    let admissions = create_admissions();
+    for (server_count, has_notices) in (7..=50).chain([100]).flat_map(|count| [(count, false), (count, true)]) {
+        let healthy = FloorModel::new(server_count, &admissions, has_notices);
+        let max_end = (server_count * if server_count < 20 { 110 } else { 115 } / 100).max(server_count + 1);
+        let delays = [(0, 0), (1, 1), (3, 0), (8, 0), (8, 1)];
+        for (end, (join_delay, return_delay)) in (server_count..=max_end).flat_map(|end| delays.map(|pair| (end, pair)))
+        {
+            let (mut model, all, mut absent) =
+                (healthy.clone(), create_set(0..end), create_set(0..3 * server_count / 10));
+            model.stop_servers(&absent);
+            model.run_commits(join_delay, &create_set(0..server_count).difference(&absent));
+            model.run_commits(14, &all.difference(&absent));
+            for change_index in 0..4 {
+                absent = model.select_group(&all.difference(&absent), all.len());
+                model.stop_servers(&absent);
+                let case = (server_count, end, has_notices, join_delay, return_delay, change_index);
+                assert!(model.state.has_ledger_quorum(&all.difference(&absent)), "case is {case:?}");
+                model.state.record_commits(return_delay, &all.difference(&absent));
+                model.run_commits(12, &all.difference(&absent));
+            }
+        }
+    }
+}
+
+#[test]
+fn successions_of_under_a_tenth_at_a_time_leave_a_ledger_quorum_for_the_next_turn_however_early_they_start() {
+    let admissions = create_admissions();
+    for (server_count, has_notices) in (11..=50).chain([100]).flat_map(|count| [(count, false), (count, true)]) {
+        let (healthy, sleeping) =
+            (FloorModel::new(server_count, &admissions, has_notices), create_set(0..3 * server_count / 10));
+        let delays = [(0, 1), (1, 2), (1, 7), (4, 1), (8, 7)];
+        let counts = 1..=(server_count - 1) / 10;
+        for (count, (join_delay, overlap_commits)) in counts.flat_map(|count| delays.map(|pair| (count, pair))) {
+            let (mut model, mut running) = (healthy.clone(), sleeping.len() as u16..server_count);
+            model.stop_servers(&sleeping);
+            model.run_commits(join_delay, &create_set(running.clone()));
+            for succession_index in 0..3 {
+                model.run_commits(overlap_commits, &create_set(running.start..running.end + count));
+                model.stop_servers(&create_set(running.start..running.start + count));
+                running = running.start + count..running.end + count;
+                model.run_commits(8, &create_set(running.clone()));
+                let after_change = sleeping.union(&create_set(running.start + sleeping.len() as u16..running.end));
+                let case = (server_count, count, has_notices, join_delay, overlap_commits, succession_index);
+                assert!(model.state.has_ledger_quorum(&after_change), "case is {case:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn replacements_leave_no_lost_member_even_if_they_join_before_it_has_missed_a_commit() {
+    let admissions = create_admissions();
+    for server_count in 7..=50 {
+        let healthy = FloorModel::new(server_count, &admissions, false);
+        for (lost_count, delay) in (1..=3 * server_count / 10).flat_map(|count| [0, 1, 8].map(|delay| (count, delay))) {
+            let (mut model, running) = (healthy.clone(), create_set(lost_count..server_count + lost_count));
+            model.run_commits(delay, &create_set(lost_count..server_count));
+            model.run_commits(14, &running);
+            assert_eq!(model.state.get_member_set(), running, "case is {:?}", (server_count, lost_count, delay));
+        }
+    }
+}
+
+#[test]
+fn replacement_of_3_of_19_servers_keeps_the_threshold() {
+    let admissions = create_admissions();
+    let mut model = FloorModel::new(19, &admissions, false);
+    model.run_commits(8, &create_set(3..19));
+    model.run_commits(8, &create_set(3..22));
+    assert_eq!((model.state.get_member_set(), model.state.threshold), (create_set(3..22), 3));
+}
+
+/// Of 15 servers one is always off, and only 14 have ever been members at once.
+#[test]
+fn servers_that_take_turns_raise_no_threshold() {
+    let admissions = create_admissions();
+    let mut model = FloorModel::new(14, &admissions, true);
+    for absent in (0..15).map(|id| create_set(id..id + 1)) {
+        model.stop_servers(&absent);
+        model.run_commits(8, &create_set(0..15).difference(&absent));
+        assert_eq!((model.state.members.len(), model.state.threshold), (14, 2));
+    }
 }

@@ -145,10 +145,16 @@ impl LedgerState {
         Ok(())
     }
 
-    /// Joins `ids`, and first runs each handover for which one of them waits, as the members would.
+    /// Joins `ids`, and first runs each handover for which one of them waits, as the members would. It asserts that no join
+    /// waits while the present signers would survive the absence of 30% of the members after it.
     fn join_with_handovers(&mut self, ids: Range<u16>) {
         for id in ids {
             if self.must_await_handover(self.members.len() + 1) {
+                let (present, member_count) = (self.get_present_members(), self.members.len() + 1);
+                let crash_count = (3 * member_count / 10).saturating_sub(self.members.len() - present.len());
+                let signers = present.intersection(&self.chain.signer_ids);
+                let survivors = signers.iter().skip(crash_count).collect();
+                assert!(!self.has_signer_quorum(&survivors), "the join of server {id} waits without need");
                 self.hand_over_to_present_members();
             }
             self.try_join(id).unwrap();
