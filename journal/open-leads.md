@@ -33,12 +33,6 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - A writer that is restored from before it joined skips `skip_group_ids`, so its texts may be reordered after a gap.
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
   - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
-- **Servers and the organizer's tools**
-  - With lost rows, `server status` says that the server is not helping although mail is delivered, and growth stops (seen in a run).
-  - A `revoke-online` that fails for one name leaves the others out of the members file.
-  - Root's `server init` and `set-address` on another account's directory cannot read a grant with mode 0600 (seen in a run).
-  - The status of a revoked or replaced server advises to wait.
-  - A crash during the rewrite of a linked `identity.key` leaves a temporary copy beside the link's target.
 
 ## Settled leads on mail
 
@@ -100,6 +94,19 @@ A model settled these, on virtual time.
 | Two clocks 0.3 rounds ahead delayed reading. | Already fixed (`every_fetch_is_answered_while_three_of_ten_clocks_are_off_by_a_part_of_a_round`). |
 | A leader on 1 Mbit/s stalled a shuffle for 3 rounds. | Such a leader cost one commit, and the next round had another (`server_whose_link_is_far_below_its_declared_rate_costs_at_most_one_commit_in_a_row`). |
 | Nothing committed for 8 rounds after orders for short epochs and a higher capacity. | Not reproduced on half-used processors (`orders_for_short_epochs_and_a_higher_capacity_stall_no_busy_servers`). |
+
+## Settled leads on servers
+
+A model settled these.
+
+| lead | finding |
+|---|---|
+| A prompt replacement raises the peak, and replacing 3 of 19 servers raises t. | Real: [H890](bugs/H890-early-replacement-raises-the-peak.md). |
+| A `revoke-online` that fails for one name leaves the others out of the members file. | Real: [W891](bugs/W891-partial-online-revocation.md). |
+| With lost rows, a server is "not helping", and growth stops. | The first is real: [W892](bugs/W892-lost-rows-in-the-status.md). The second protects those rows. |
+| The status of a revoked or replaced server advises to wait. | Real: [W893](bugs/W893-revoked-server-is-told-to-wait.md). |
+| Root's `server init` cannot read a grant with mode 0600. | Real: [H894](bugs/H894-root-cannot-read-its-grant.md). |
+| A crash leaves a copy beside the target of a linked `identity.key`. | Real: [S895](bugs/S895-copy-beside-a-linked-identity.md). |
 
 ## Settled leads on restarts
 

@@ -38,6 +38,7 @@ pub fn create_healthy_status() -> ServerStatus {
         threshold: 2,
         retained_row_count: 9,
         missing_row_count: 0,
+        lost_row_count: 0,
         code_lanes: 1,
         reencoding: None,
         waiting_reason: None,

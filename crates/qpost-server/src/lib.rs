@@ -30,7 +30,7 @@ pub use error::ServerError;
 pub use identity::{GENESIS_FILE, IDENTITY_FILE, install_genesis};
 pub use inbound::INBOUND_STEPS;
 pub use init::{change_address, init_server, init_slot_server, prefill_dropbox, read_admission};
-pub use membership::{REACHABILITY_ACTION, erase_closed_epoch_keys, get_leave_timeout};
+pub use membership::{FINAL_REFUSALS, REACHABILITY_ACTION, erase_closed_epoch_keys, get_leave_timeout};
 pub use monitoring::{ContactSummary, ProvenState, fetch_proven_state, probe_bootstrap};
 pub use observer::{ByteCounts, Observer, Phase, ReencodingStatus, ServerEvent, ServerStatus};
 pub use server::{ServerOptions, get_pacing_rate, run_server};

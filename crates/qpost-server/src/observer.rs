@@ -142,6 +142,9 @@ pub struct ServerStatus {
     pub retained_row_count: u64,
     /// The rows within retention that this server lacks.
     pub missing_row_count: u64,
+    /// Those of them that too few live servers hold for a repair. Polls read them as empty.
+    #[serde(default)]
+    pub lost_row_count: u64,
     /// k, the lanes of the dropbox code on which polls are answered.
     pub code_lanes: usize,
     /// The change of k that is in progress.

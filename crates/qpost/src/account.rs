@@ -8,6 +8,9 @@ use clap::{ArgMatches, Command};
 use nix::unistd::{Gid, Uid, User, setgid, setuid};
 use qpost_admin::ORGANIZER_KEY_FILE;
 use qpost_client::IDENTITY_FILE;
+use qpost_protocol::codec::TOKEN_PREFIX;
+
+use crate::commands::{Cli, run_command};
 
 /// Returns the value of `--dir` of the subcommand that `matches` selects.
 pub fn find_directory<'a>(command: &Command, matches: &'a ArgMatches) -> Option<&'a PathBuf> {
@@ -20,13 +23,23 @@ pub fn find_directory<'a>(command: &Command, matches: &'a ArgMatches) -> Option<
     }
 }
 
-/// Runs `function`. A process of root first becomes the owner of the key in `directory`, or else of `directory`.
-pub fn run_as_owner(directory: &Path, function: impl FnOnce() -> Result<()>) -> Result<()> {
+/// Replaces `argument` by the content of the file that it names, if that has a token.
+fn inline_token_file(argument: &mut String) {
+    let text = Path::new(argument).is_file().then(|| std::fs::read_to_string(&argument).ok()).flatten();
+    if let Some(text) = text.filter(|text| text.contains(TOKEN_PREFIX)) {
+        *argument = text;
+    }
+}
+
+/// Runs the command of `cli`. A process of root first becomes the owner of the key in `directory`, or else of `directory`.
+pub fn run_as_owner(directory: &Path, mut cli: Cli) -> Result<()> {
     let metadata =
         [IDENTITY_FILE, ORGANIZER_KEY_FILE, "."].iter().find_map(|name| directory.join(name).metadata().ok());
     let Some(metadata) = metadata.filter(|metadata| Uid::effective().is_root() && metadata.uid() != 0) else {
-        return function();
+        return run_command(cli);
     };
+    // A token is secret, so only root may be able to read its file.
+    cli.find_token_argument().into_iter().for_each(inline_token_file);
     let user_id = Uid::from_raw(metadata.uid());
     let user = User::from_uid(user_id).ok().flatten();
     let group_id = user.as_ref().map_or(Gid::from_raw(metadata.gid()), |user| user.gid);
@@ -35,5 +48,5 @@ pub fn run_as_owner(directory: &Path, function: impl FnOnce() -> Result<()>) -> 
     #[cfg(target_os = "linux")]
     let _ = nix::unistd::setgroups(&[]);
     let result = setgid(group_id).and_then(|()| setuid(user_id)).context("cannot change the process's user");
-    result.and_then(|()| function()).with_context(|| format!("as user {name}, who owns {}", directory.display()))
+    result.and_then(|()| run_command(cli)).with_context(|| format!("as user {name}, who owns {}", directory.display()))
 }

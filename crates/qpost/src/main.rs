@@ -43,7 +43,7 @@ fn main() -> ExitCode {
     let result = match &matches {
         #[cfg(unix)]
         matches if let Some(directory) = account::find_directory(&command, matches) => {
-            account::run_as_owner(directory, || commands::run_command(cli))
+            account::run_as_owner(directory, cli)
         }
         _ => commands::run_command(cli),
     };

@@ -3,7 +3,7 @@
 use qpost_protocol::codec::PROTOCOL_VERSION;
 use qpost_protocol::parameters::MAX_LEDGER_LEAD_ROUNDS;
 use qpost_protocol::wire::Refusal;
-use qpost_server::{ContactSummary, PROBE_BYTES, Pipeline, REACHABILITY_ACTION, ServerStatus};
+use qpost_server::{ContactSummary, FINAL_REFUSALS, PROBE_BYTES, Pipeline, REACHABILITY_ACTION, ServerStatus};
 use serde::Serialize;
 
 use super::{TrafficBudget, TrafficMode};
@@ -33,6 +33,10 @@ fn create_note(condition: impl Into<String>, action: impl Into<String>) -> Findi
     Finding { is_blocking: false, ..create_problem(condition, action) }
 }
 
+fn create_refusal_problem(refusal: Refusal) -> Finding {
+    create_problem(format!("the network refuses this server: {refusal}"), "ask the organizer")
+}
+
 /// Returns the clock offset above which a server is told to correct its clock.
 pub(crate) fn get_clock_tolerance_millis(round_millis: u64) -> u64 {
     (round_millis / 30).max(1000)
@@ -56,7 +60,7 @@ pub(super) fn find_reachability(status: &ServerStatus) -> Option<bool> {
 fn list_contact_findings(contacts: &ContactSummary, round_millis: u64) -> Vec<Finding> {
     let mut findings = Vec::new();
     if let Some(refusal) = contacts.refusal {
-        findings.push(create_problem(format!("the network refuses this server: {refusal}"), "ask the organizer"));
+        findings.push(create_refusal_problem(refusal));
     }
     if let Some(&version) = contacts.other_versions.iter().max() {
         let (count, total) = (contacts.other_versions.len(), contacts.answered_count);
@@ -92,6 +96,10 @@ fn find_round_problem(status: &ServerStatus) -> Option<Finding> {
     let is_isolated = !status.is_member || connected_count < quorum;
     Some(if let Some(cause) = reason.strip_suffix(REACHABILITY_ACTION).filter(|_| is_isolated) {
         create_problem(cause.trim_matches([':', ';', ' ']), REACHABILITY_ACTION)
+    } else if let Some(refusal) =
+        FINAL_REFUSALS.into_iter().find(|refusal| is_isolated && reason.ends_with(&refusal.to_string()))
+    {
+        create_refusal_problem(refusal)
     } else if !status.is_member && reason.contains(&Refusal::OperatorLimit.to_string()) {
         let action = "keep the server running, and ask the organizer to invite servers of other operators";
         create_problem(format!("the server cannot join, because {}", Refusal::OperatorLimit), action)
@@ -136,7 +144,8 @@ pub(super) fn find_poll_problem(status: &ServerStatus, last_complete_round: Opti
     // A round's polls are answered in the next one.
     let is_idle =
         status.idle_poll_round_count > STALE_ROUNDS + 1 || !polls.any(|attempt| is_recent(attempt.round, STALE_ROUNDS));
-    if status.missing_row_count > 0 && !last_complete_round.is_some_and(|round| is_recent(round, 1)) {
+    if status.missing_row_count > status.lost_row_count && !last_complete_round.is_some_and(|round| is_recent(round, 1))
+    {
         Some(create_problem("the server's repair is incomplete", "keep it running; if this lasts, tell the organizer"))
     } else if status.rounds_served > STALE_ROUNDS && is_idle {
         let action = "check this machine's clock, disk speed and CPU load, then restart the server";
@@ -168,7 +177,8 @@ pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, addr
             REACHABILITY_ACTION,
         ));
     }
-    if status.is_member && !status.is_key_holder {
+    // The state of a server without peers can be outdated, and its key can be locked.
+    if status.is_member && !status.is_key_holder && status.connected_count >= status.quorum {
         findings.push(create_note("the server serves clients only from the next epoch", "wait"));
     }
     let waits = status.attempts.iter().flat_map(|attempt| &attempt.waits);
@@ -183,7 +193,13 @@ pub(super) fn list_status_findings(status: &ServerStatus, unix_millis: u64, addr
             "check this machine's bandwidth and CPU load, and set upload_mbit_per_second to its true upload speed",
         ));
     }
-    if status.missing_row_count > 0 {
+    if status.lost_row_count > 0 {
+        findings.push(create_note(
+            format!("too few running servers hold {} dropbox rows", status.lost_row_count),
+            "keep the server running, and tell the organizer; the rows return with their servers",
+        ));
+    }
+    if status.missing_row_count > status.lost_row_count {
         findings.push(create_note(
             format!("the server lacks {} of {} dropbox rows", status.missing_row_count, status.retained_row_count),
             "keep it running; it repairs them, and answers polls for the windows that it holds",
@@ -367,6 +383,41 @@ mod tests {
         });
         status.idle_poll_round_count = 5;
         assert!(find_poll_problem(&status, Some(10)).is_some(), "a failed attempt counts as an answer");
+    }
+
+    #[test]
+    fn lost_rows_are_no_incomplete_repair() {
+        let (mut status, pipeline) = (create_healthy_status(), Pipeline::Poll);
+        status.attempts.push(qpost_server::AttemptTrace {
+            pipeline,
+            round: 9,
+            index: 0,
+            leader: None,
+            waits: Vec::new(),
+        });
+        (status.missing_row_count, status.lost_row_count) = (2, 2);
+        assert_eq!(find_poll_problem(&status, None), None);
+        assert_finding(&list_status_findings(&status, status.unix_millis, ""), false, "too few running servers hold 2");
+        status.missing_row_count = 3;
+        assert_finding(find_poll_problem(&status, None).as_slice(), true, "repair is incomplete");
+    }
+
+    /// The server may not have seen the block that removed it.
+    #[test]
+    fn revoked_or_replaced_server_is_not_told_to_wait() {
+        for (refusal, is_member) in
+            [(Refusal::Revoked, true), (Refusal::Revoked, false), (Refusal::SlotReassigned, true)]
+        {
+            let waiting_reason = Some(format!("cannot join through 127.0.0.1:7401: {refusal}"));
+            let status = ServerStatus {
+                is_member,
+                is_key_holder: false,
+                connected_count: 0,
+                waiting_reason,
+                ..create_healthy_status()
+            };
+            assert_eq!(list_status_findings(&status, status.unix_millis, ""), [create_refusal_problem(refusal)]);
+        }
     }
 
     #[test]

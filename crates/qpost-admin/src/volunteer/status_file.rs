@@ -72,7 +72,8 @@ pub(super) async fn write_updates(
     let mut last_complete_round = None;
     while receiver.changed().await.is_ok() {
         let Some(status) = receiver.borrow_and_update().clone() else { continue };
-        last_complete_round = (status.missing_row_count == 0).then_some(status.round).or(last_complete_round);
+        last_complete_round =
+            (status.missing_row_count <= status.lost_row_count).then_some(status.round).or(last_complete_round);
         let file = StatusFile {
             version: FORMAT_VERSION,
             pid: std::process::id(),

@@ -115,6 +115,22 @@ impl DirectoryDisk {
         self.list_names(prefix)?.into_iter().map(erase_copy).fold(Ok(()), Result::and)
     }
 
+    /// Erases the temporary files of [`Disk::replace_link_target`], if `name` is a symbolic link.
+    fn erase_target_copies(&self, name: &str) -> io::Result<()> {
+        let link = self.root.join(name);
+        let Some(target) = link.canonicalize().ok().filter(|target| link.is_symlink() && target.is_file()) else {
+            return Ok(());
+        };
+        let (disk, target_name) =
+            (Self::open_with_test(get_parent(&target), self.is_mount_point)?, target.file_name().unwrap_or_default());
+        // A directory that cannot be listed cannot be synced either, so nothing was replaced in it.
+        match disk.erase_temporary_copies(&get_temporary_prefix(&target), |original_name| original_name == target_name)
+        {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            result => result,
+        }
+    }
+
     fn list_names(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         run_operation("list", &self.root, |_| {
@@ -267,6 +283,7 @@ impl Disk for DirectoryDisk {
 
     fn erase_temporary_files(&self, patterns: &[&str]) -> io::Result<()> {
         let result = self.erase_temporary_copies(".", |name| patterns.contains(&name));
+        let result = patterns.iter().map(|name| self.erase_target_copies(name)).fold(result, Result::and);
         let prefixes = patterns.iter().filter_map(|pattern| pattern.strip_suffix('*'));
         prefixes.map(|prefix| self.erase_temporary_copies(prefix, |_| true)).fold(result, Result::and)
     }

@@ -216,6 +216,20 @@ mod tests {
         assert!(other_paths.iter().all(|path| std::fs::read(path).unwrap() == b"kept"));
     }
 
+    #[cfg(unix)]
+    #[test]
+    fn temporary_file_beside_the_target_of_a_link_is_overwritten() {
+        let (root, volume) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let [target, copy, other] = ["target", ".target~aB3dE9", ".key~aB3dE9"].map(|name| volume.path().join(name));
+        [&target, &copy, &other].into_iter().for_each(|path| std::fs::write(path, b"secret").unwrap());
+        std::fs::hard_link(&copy, root.path().join("witness")).unwrap();
+        std::os::unix::fs::symlink(&target, root.path().join("key")).unwrap();
+        let disk = DirectoryDisk::open(root.path()).unwrap();
+        disk.erase_temporary_files(&["key"]).unwrap();
+        assert_eq!(disk.read_file("witness").unwrap().unwrap(), [0; 6]);
+        assert!(!copy.exists() && [target, other].iter().all(|path| std::fs::read(path).unwrap() == b"secret"));
+    }
+
     #[test]
     fn replaced_file_is_erased_through_its_link_also_after_a_crash_but_never_while_it_is_current() {
         let root = tempfile::tempdir().unwrap();

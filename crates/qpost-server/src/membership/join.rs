@@ -95,12 +95,15 @@ pub enum JoinError {
     Storage(#[from] Box<ServerError>),
 }
 
+/// The refusals after which the ledger never admits a server's identity again.
+pub const FINAL_REFUSALS: [Refusal; 4] =
+    [Refusal::InvitationUsed, Refusal::InvitationExpired, Refusal::Revoked, Refusal::SlotReassigned];
+
 impl JoinError {
-    /// Returns the member's refusal, if it means that the ledger never admits this server's identity again.
+    /// Returns the member's refusal, if it is one of [`FINAL_REFUSALS`].
     pub fn find_final_refusal(&self) -> Option<Refusal> {
-        use Refusal::{InvitationExpired, InvitationUsed, Revoked, SlotReassigned};
         match *self {
-            Self::Refused(refusal @ (InvitationUsed | InvitationExpired | Revoked | SlotReassigned)) => Some(refusal),
+            Self::Refused(refusal) if FINAL_REFUSALS.contains(&refusal) => Some(refusal),
             _ => None,
         }
     }

@@ -31,6 +31,7 @@ pub use self::base_view::{BASE_SNAPSHOT_FILE, check_first_start, download_base_v
 pub use self::epoch_keys::{EpochKeys, is_epoch_key_stored, store_new_epoch_key};
 pub use self::erasure::erase_closed_epoch_keys;
 use self::erasure::{ERASURE_DELAY_ROUNDS, FinalRefusals, list_needed_keys};
+pub use self::join::FINAL_REFUSALS;
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
 use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;

@@ -5,6 +5,7 @@ use qpost_protocol::code::Code;
 use qpost_protocol::schedule::STATUS_TIME;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 
 use super::Monitoring;
 use super::run_monitoring;
@@ -55,17 +56,16 @@ fn describe_provisional_votes(context: &Context, state: &LedgerState) -> Option<
 pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let view = monitoring.context.get_view();
     let (state, codes) = (&view.state, &view.state.codes);
-    let count_missing_rows = |lanes| -> u64 {
+    let list_missing_rows = |lanes| {
         // No row of 0.1.0 is re-encoded before the checkpoint.
         let v1_codes = state.v1_codes.iter().filter(|_| view.is_checkpoint_due()).map(|&code| Encoding::V1(code));
         let encodings = Vec::from_iter(v1_codes.chain([Encoding::Striped(Code::from_lanes(lanes))]));
-        monitoring
-            .dropbox
-            .find_absent_rows(&encodings, state.rows.clone())
-            .iter()
-            .map(|rows| rows.end - rows.start)
-            .sum()
+        monitoring.dropbox.find_absent_rows(&encodings, state.rows.clone())
     };
+    let count_rows = |ranges: &[Range<u64>]| ranges.iter().map(|rows| rows.end - rows.start).sum::<u64>();
+    let (missing_rows, lost_rows) =
+        (list_missing_rows(codes.polled_lanes), monitoring.attempts.lost_rows.lock().clone());
+    let repairable_rows = Vec::from_iter(missing_rows.iter().flat_map(|rows| lost_rows.list_other_rows(rows)));
     let totals = monitoring.context.traffic.get_totals();
     let sent_bytes_by_step = count_sent_bytes_by_step(monitoring);
     let (rounds_served, waiting_reason, contacts) = {
@@ -120,11 +120,12 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
         quorum: state.get_round_quorum(),
         threshold: state.threshold,
         retained_row_count: state.rows.end - state.rows.start,
-        missing_row_count: count_missing_rows(codes.polled_lanes),
+        missing_row_count: count_rows(&missing_rows),
+        lost_row_count: count_rows(&missing_rows) - count_rows(&repairable_rows),
         code_lanes: codes.polled_lanes,
         reencoding: state.is_reencoding().then(|| ReencodingStatus {
             target_lanes: codes.target_lanes,
-            missing_row_count: count_missing_rows(codes.target_lanes),
+            missing_row_count: count_rows(&list_missing_rows(codes.target_lanes)),
             complete_member_count: state.reencoding.complete_members.len(),
         }),
         waiting_reason,

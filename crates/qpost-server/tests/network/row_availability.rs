@@ -163,7 +163,9 @@ fn count_read_texts(cluster: &Cluster) -> usize {
 
 #[test]
 fn mail_before_a_row_that_no_server_has_is_read() {
-    assert_eq!(count_read_texts(&return_after_a_destroyed_row()), 2, "L680: the earlier text is unread");
+    let cluster = return_after_a_destroyed_row();
+    assert_eq!(count_read_texts(&cluster), 2, "L680: the earlier text is unread");
+    assert_eq!(cluster.get_status(0).lost_row_count, 1);
 }
 
 /// Sends a text from `sender` to the stopped client 0, stops the sender, and returns the rows that were published meanwhile.

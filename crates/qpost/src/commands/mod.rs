@@ -89,6 +89,33 @@ enum Command {
     },
 }
 
+impl Cli {
+    /// Returns the argument with the token from which the command sets up its `--dir`.
+    #[cfg(unix)]
+    pub fn find_token_argument(&mut self) -> Option<&mut String> {
+        use server::ServerCommand::{Init, InstallGenesis, SetAddress};
+        match &mut self.command {
+            Command::Server(
+                Init { invitation: token, .. }
+                | SetAddress { grant: token, .. }
+                | InstallGenesis { genesis: token, .. },
+            )
+            | Command::Client(client::ClientCommand::Init { invitation: token, .. }) => Some(token),
+            _ => None,
+        }
+    }
+}
+
+/// The error of a command that a signal has ended.
+#[derive(Debug)]
+struct Interruption;
+
+impl std::fmt::Display for Interruption {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("interrupted")
+    }
+}
+
 /// Runs the command of `cli`.
 pub fn run_command(cli: Cli) -> Result<()> {
     match cli.command {
@@ -152,7 +179,7 @@ fn run_interruptibly<T>(future: impl Future<Output = Result<T, AdminError>>) -> 
     run_future(async {
         tokio::select! {
             biased;
-            () = listen_for_shutdown()? => bail!("interrupted"),
+            () = listen_for_shutdown()? => bail!(Interruption),
             result = future => Ok(result?),
         }
     })

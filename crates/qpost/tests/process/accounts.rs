@@ -27,3 +27,19 @@ fn every_new_file_belongs_to_the_owner_of_the_directory() {
         assert_eq!(run_shell(&format!("find . ! -user {owner_id}")), "", "after `qpost {arguments}`");
     }
 }
+
+/// For any account other than root, this checks that the commands work as the owner.
+#[test]
+fn token_files_that_only_root_can_read_set_up_the_directory_of_another_account() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    run_qpost(root, "network create --dir organizer");
+    run_qpost(root, "network invite-operator --dir organizer --operator Library --servers 1 --output grant.txt");
+    let script =
+        format!("chmod 755 . && chmod 600 grant.txt && mkdir server && (chown {OTHER_USER_ID} server || true)");
+    run_successfully(Command::new("sh").args(["-c", &script]).current_dir(root));
+    run_qpost(root, "server init --dir server --address 127.0.0.1:1 grant.txt");
+    run_qpost(root, "server set-address --dir server --address 127.0.0.1:2 grant.txt");
+    let owner_ids = ["server", "server/identity.key"].map(|name| root.join(name).metadata().unwrap().uid());
+    assert_eq!(owner_ids[0], owner_ids[1]);
+}

@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use qpost_admin::monitor::MembersFile;
+
 use crate::operations::{start_daemon, wait_for_output};
 use crate::protection::start_proxy;
-use crate::support::{KillOnDrop, assert_failure, list_strings, lock_network, query_json, run_qpost, wait_until};
+use crate::support::{
+    KillOnDrop, assert_failure, create_command, list_strings, lock_network, query_json, run_qpost, wait_until,
+};
 
 const SLOT_COUNT: u16 = 10;
 
@@ -176,4 +180,30 @@ fn linked_identity_and_registry_are_rewritten_at_their_targets() {
         run_qpost(root, command);
         assert!(link.is_symlink() && fs::read(&target).unwrap() != old_content, "S798: name is {name}");
     }
+}
+
+#[test]
+fn online_revocation_that_fails_for_one_name_records_the_others_in_the_members_file() {
+    let (_lock, directory) = (lock_network(), tempfile::tempdir().unwrap());
+    let root = directory.path();
+    let _servers = found_network(root);
+    let _clients =
+        ["ana", "ben"].map(|name| start_daemon(root, &format!("client run --dir {name}"), &format!("{name}.log")));
+    wait_until("both clients have joined", || query_json(root, "client status --dir ana")["directory_length"] == 2);
+    run_qpost(root, "network authorize-revoker --dir organizer --output revoker.txt");
+    run_qpost(root, "network authorize-monitor --dir organizer --output monitor.txt");
+    wait_for_output(root, "network status monitor.txt --members members.txt", "is delivering");
+    let revoke_clients = |options: &str| {
+        let mut command =
+            create_command(root, &format!("network revoke-online revoker.txt --members members.txt {options}"));
+        command.env("XDG_STATE_HOME", root.join("state")).output().unwrap()
+    };
+    assert!(revoke_clients("--client ana").status.success());
+    let output = revoke_clients("--client ana --client ben");
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("the other names"),
+        "{output:?}"
+    );
+    let members: MembersFile = qpost_admin::load_token(root.join("members.txt").to_str().unwrap()).unwrap();
+    assert!(members.admissions.revoked.clients.iter().any(|client| client.name == "ben"), "W891: the file lacks ben");
 }

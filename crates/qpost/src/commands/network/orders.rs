@@ -15,6 +15,7 @@ use std::num::NonZeroU8;
 
 use super::arguments::RevokeArgs;
 use super::{ORDER_REMARK, create_diskless_environment, warn_of_operator_limit};
+use crate::commands::Interruption;
 use crate::commands::run_interruptibly;
 use crate::output::{print_line, print_remark, start_spinner};
 
@@ -108,17 +109,17 @@ pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> R
         ));
         create_diskless_environment()
     });
-    submit_file(&run_interruptibly(key.revoke_clients(&environment, names))?)?;
-    // The organizer imports this file before it invites the name again.
-    if members.is_some() {
+    let result = run_interruptibly(key.revoke_clients(&environment, names)).and_then(|file| submit_file(&file));
+    // The organizer imports this file before it invites a name again. A command that fails for one name can have revoked others.
+    if members.is_some() && result.as_ref().err().is_none_or(|error| !error.is::<Interruption>()) {
         let mut monitor = Monitor::open(create_diskless_environment(), key.credential, members)?;
         if let Err(error) = run_interruptibly(monitor.query_health()) {
             print_remark(format!(
-                "warning: the members file lacks the revocation ({error}): run `qpost network status` with it"
+                "warning: the members file may lack a revocation ({error}): run `qpost network status` with it"
             ));
         }
     }
-    Ok(())
+    result
 }
 
 /// Returns the directory that holds this user's log of `revoke-online`.
