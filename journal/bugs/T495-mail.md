@@ -37,7 +37,7 @@ A later review called the rows of 800371, 800394 and 803344 too wide, and two as
 | check | verdict |
 |---|---|
 | The count of a deleted text's copies restarted at a new header. | Narrowed to one copy. The old header names a deleted text, so no recipient can show that copy, and a saved text must arrive. Only an unsaved successor may get a new header. |
-| All five probes started later. | Three are at their old round again. The helper of the other two panics unless a request leaves at once, which the interval forbids. Their delay is bounded by an invariant. |
+| All five probes started later. | Three are at their old round again. The helper of the other two panics unless a request leaves at once, which the interval forbids. An invariant bounds that interval for both clients in every run, as another model's review required. |
 | `is_waiting_duplicate` | Kept, since it excuses no wait by itself. The check skips the duplicate, and still requires an earlier, unshown text that the sender is sending, for which the send order requires the wait. It found [T738](T738-withheld-after-three-moves.md), which was fixed in the client. |
 | `setting_notices.rs` accepted any error of a cancellation. | It requires `LifetimeInEffect` with that identifier, and checks the outbox. |
 

@@ -7,7 +7,6 @@ use qpost_runtime::FileIdentity;
 use qpost_store::{Erasable, KeyKind};
 use serde::{Deserialize, Serialize};
 
-use super::missed_settings::RECENT_RESTORE_TIME;
 use super::receiving::PENDING_INDEX_RAISE;
 use super::{ALL_KEYS, PROXY_ADDRESS, Readable, Records, SINGLE_KEY, Store, Table, Transaction, UNKNOWN_PROXY};
 use crate::error::Result;
@@ -153,9 +152,6 @@ impl Transaction<'_> {
             return Ok(());
         }
         self.update_restore(|restore| restore.copy_unix_millis = None)?;
-        if self.get(RECENT_RESTORE_TIME, SINGLE_KEY)?.is_some() {
-            self.remove(RECENT_RESTORE_TIME, SINGLE_KEY)?;
-        }
         self.erase_backup_secret()
     }
 

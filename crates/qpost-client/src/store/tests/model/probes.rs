@@ -19,15 +19,6 @@ fn find_message(cell: &Cell) -> Option<RatchetMessage> {
 }
 
 impl Simulation<'_> {
-    /// Returns the first round from `round` on in which `side` may send a session request. The check of the copy can have caused one
-    /// up to 51 rounds after the run, and requests are 16 rounds apart.
-    fn find_request_round(&self, side: usize, round: Round) -> Round {
-        let next_round =
-            self.parties[side].update(|records| Ok(records.load_ratchet(self.get_peer_id(side))?.record_failure(0)));
-        self.check_invariant(Invariant::PromptRequest, next_round <= self.round + 51 + 16);
-        round.max(next_round)
-    }
-
     /// A copy of `side` announces its own backup under the message key that the device has just used.
     pub fn probe_repeated_key(&self, side: usize) {
         let [device, copy, peer] =
@@ -63,7 +54,7 @@ impl Simulation<'_> {
     /// A plain copy of the idle `side` sees a key of its peer again that its original has answered after `round`.
     pub fn probe_second_answer(&self, side: usize, round: Round, is_prekey: bool) {
         let [device, peer] = [(side, 1), (1 - side, 2)].map(|(side, seed)| copy_party(&self.parties[side], seed));
-        let round = if is_prekey { self.find_request_round(1 - side, round + 1) - 1 } else { round };
+        let round = if is_prekey { round.max(self.get_next_request_round(1 - side).saturating_sub(1)) } else { round };
         peer.receive_cell(&device, &device.send_message(&peer, "greeting", round), None);
         let copy = Party::open(device.disk.copy_files(), 3);
         let send_key = |round| match is_prekey {
@@ -82,7 +73,7 @@ impl Simulation<'_> {
     /// The idle `side` names a further session in a request after `round`, whose first version its peer has answered.
     pub fn probe_growing_request(&self, side: usize, round: Round) {
         let [device, peer] = [(side, 1), (1 - side, 2)].map(|(side, seed)| copy_party(&self.parties[side], seed));
-        let round = self.find_request_round(side, round);
+        let round = round.max(self.get_next_request_round(side));
         let session_ids = [(2, round), (4, round + 20)].map(|(session_id, round)| {
             peer.receive_cell(&device, &request_session(&device, &peer, session_id, round), None);
             find_message(&peer.send_message(&device, "answer", round + 1)).map(|message| message.session_id)

@@ -44,6 +44,11 @@ impl Scenario {
 }
 
 impl Simulation<'_> {
+    /// Returns the first round in which the interval between requests lets `side` send another.
+    pub fn get_next_request_round(&self, side: usize) -> Round {
+        self.parties[side].update(|records| Ok(records.load_ratchet(self.get_peer_id(side))?.record_failure(0)))
+    }
+
     /// Checks the answer of `side` to the request in `row`. `old_ratchet` precedes it.
     pub fn check_answer(&mut self, records: &Transaction, side: usize, row: usize, old_ratchet: Ratchet) -> Result<()> {
         let contexts = [old_ratchet, records.load_ratchet(self.get_peer_id(side))?];

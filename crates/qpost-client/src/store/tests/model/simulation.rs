@@ -118,6 +118,9 @@ impl<'a> Simulation<'a> {
                 (0..2).for_each(|side| self.recover_mail(side));
                 self.check_access_of_copy();
                 (0..2).for_each(|side| self.check_incomplete_files(side));
+                // The check of the copy can have caused a request after 51 rounds, and requests are 16 rounds apart.
+                let is_prompt = (0..2).all(|side| self.get_next_request_round(side) <= self.round + 51 + 16);
+                self.check_invariant(Invariant::PromptRequest, is_prompt);
                 let round = self.round + 60;
                 self.probe_planted_key(probed_side, round);
                 self.probe_trial_run(probed_side, round);
