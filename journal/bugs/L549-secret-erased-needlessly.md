@@ -38,8 +38,12 @@ or lacks it, so it decrypts both cells or neither. Another model checked that ar
 know only a shared key: that of a backup of 0.4.0, of one on a full disk, or of an earlier restore of the same file. Those are choices of the design, and not proved. The client keeps the cell for
 `client recover`, and its sender resends it on its return. `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key` is expected to fail.
 
+**What no fix can achieve.** A contact of 0.4.0 has encrypted all of its cells to one key, with independent encapsulations, and later cells may already be on their way. A device that decrypts the next of those
+must have that private key, since it does not know the encapsulation yet. That key also decrypts the deleted one. For cells of a future format this proves nothing.
+
 | considered, not built | why not |
 |---|---|
 | Keep the key until that contact has answered | A deleted or disappeared text stays decryptable for up to 30 days. |
 | A hash chain at the sender, from one encapsulation | If it outlasts an exchange, a copy of the sender reads all later cells. If not, the next cell can start a chain that the restored client has not seen. |
+| Each cell also gives the backup's holder a one-time key, to which its sender encrypts the next ones | The restored client could erase the contact's key, and keep the newest one-time key. It would fix this and L546 unless the cell of that key has expired or is lost. Two further wrapped keys do not fit into a cell, so it needs shorter chunks, or an own construction instead of HPKE, which nobody has analyzed. |
 | A key that can be punctured at each cell | It would fix this and L546. It needs a pairing-based scheme with longer keys and ciphertexts, so shorter chunks, and a conversion of all stored ones. |

@@ -12,4 +12,7 @@ A change that can have left stays, since the contact applies it too.
 
 **Test.** `cancelled_change_that_another_has_superseded_erases_no_text_of_the_contact` failed without the fix.
 
+**Review.** Another model found that a first fix also removed a change of a restored backup, which the original can have sent
+(`cancelled_change_that_the_original_can_have_sent_reaches_a_text_of_the_contact`).
+
 **Cost.** None.

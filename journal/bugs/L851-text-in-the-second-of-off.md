@@ -8,4 +8,6 @@
 
 **Test.** `text_in_the_second_of_the_end_of_a_lifetime_stays` failed without the fix. In it both ends erased the text, and in that run only the recipient.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** Such a text from less than a second before the change can stay.

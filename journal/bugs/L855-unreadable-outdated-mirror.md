@@ -8,4 +8,6 @@
 
 **Test.** `database_accepts_no_write_while_its_immutable_mirror_is_unreadable` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** With such a mirror, the client sends only dummies until the user removes it.

@@ -11,4 +11,6 @@ The client gets the same requests in both cases. The first forbids a new index, 
 
 **Test.** `follower_that_starts_during_a_block_gets_a_message_that_another_listing_has_returned` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** As documented, a second follower then gets those messages again.

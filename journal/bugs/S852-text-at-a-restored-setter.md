@@ -1,14 +1,19 @@
-# S852: a disappeared text stayed at its restored recipient
+# S852: a disappeared text stays at its restored recipient
 
-**Found** in one run of a model that tested the programs, whose history was not kept. A directed test showed the same result.
+**Open. Found** in one run of a model that tested the programs, whose history was not kept. A directed test showed the same result.
 
 **How it showed.** A user set a lifetime after a backup, and the contact wrote a text before it had fetched that. The text disappeared at both ends. The restored client read it again, and kept it.
 
 **Cause.** The text does not carry that setting. The restored client learned it from the contact's next cell, and a setting reached no direct text that had already arrived.
 
-**Fix.** It reaches those that were written before a restore and have arrived after it, until the timeout of the backup's secret. The timer starts at their next showing.
+**A failed attempt.** For one to two retention periods, a setting also reached the texts that were written before a restore and had arrived after it. That passed the test. A model that reviewed it
+found two ways in which it erased a text that both ends had kept, so it was undone.
 
-**Test.** `text_that_has_missed_a_change_disappears_at_its_restored_setter` failed without the fix. It also checks both bounds.
+- The contact states a lifetime that has ended before the text, because it has not fetched that end yet. Only the lost store knew of that. `restored_setter_keeps_a_text_from_between_two_lifetimes` failed with the attempt.
+- A fast clock has dated the text after the change. Storing its round would correct that.
 
-**Cost.** For one to two retention periods, a contact with a modified client can give those of its own texts a lifetime afterwards. A text that is written after the restore,
-by a contact that has not fetched the lost change either, still stays if it arrives before that setting. Covering it would give every contact that power over all new texts.
+It also let a contact give its own texts a lifetime afterwards.
+
+**Not built.** The writer could name each text that it has given a lifetime. That needs a new field in the payload, and has the last drawback too.
+
+**Test.** `text_that_has_missed_a_change_disappears_at_its_restored_setter` is expected to fail.

@@ -13,4 +13,6 @@ the next one until that part was resent.
 
 **Tests.** `text_does_not_wait_for_the_other_parts_of_a_released_duplicate` and `no_text_is_withheld_needlessly_after_three_moves` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** None.

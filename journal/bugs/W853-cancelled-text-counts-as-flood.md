@@ -8,4 +8,6 @@
 
 **Test.** `cancelled_text_has_no_missing_parts` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** None. A flooder that raises its floor is named once 20 of its cells are read.

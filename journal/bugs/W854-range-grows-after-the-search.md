@@ -8,4 +8,6 @@
 
 **Test.** `range_of_expired_cells_stops_growing_once_only_blocked_senders_are_unsearched` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** That line is not stored, so each start of the client widens the range to the lines that have expired by then.

@@ -36,8 +36,6 @@ const SHOWN_PENDING_TIMERS: Table<TimerSetting> = Table::with_version(232, 1);
 const UNDATED_HISTORIES: Table<ClientId> = Table::with_version(226, 1);
 /// The settings at the latest restore, unless release 0.4.0 has made that.
 const RESTORED_SETTINGS: Table<BTreeMap<ClientId, TimerSetting>> = Table::with_version(242, 1);
-/// The time of the latest restore, until the timeout of its backup secret.
-pub(super) const RECENT_RESTORE_TIME: Table<u64> = Table::with_version(254, 1);
 /// Those of the latest submission.
 const ROUND_TIMES: Table<RoundTimes> = Table::with_version(227, 1);
 
@@ -49,6 +47,8 @@ struct OwnChange {
     previous_setting: Option<TimerSetting>,
     /// The identifier of the boot, and the Unix time of it that the change implies.
     boot: Option<(u128, u64)>,
+    /// Whether it precedes a restore, so that another store can have stated it.
+    is_restored: bool,
 }
 
 impl<Raw: Readable> Records<Raw> {
@@ -129,8 +129,10 @@ impl Transaction<'_> {
     pub(super) fn record_restored_settings(&mut self) -> Result<()> {
         let peers = self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32));
         let settings = peers.map(|peer| Ok((peer, self.get_timer_setting(peer)?))).collect::<Result<_>>()?;
-        let unix_millis = self.unix_millis;
-        self.insert(RECENT_RESTORE_TIME, SINGLE_KEY, &unix_millis)?;
+        for key in self.tables.list_keys(OWN_CHANGES)? {
+            let change = self.get(OWN_CHANGES, key)?.map(|change| OwnChange { is_restored: true, ..change });
+            change.map_or(Ok(()), |change| self.insert(OWN_CHANGES, key, &change))?;
+        }
         self.insert(RESTORED_SETTINGS, SINGLE_KEY, &settings)
     }
 
@@ -159,7 +161,8 @@ impl Transaction<'_> {
     /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
         let boot = self.boot_time.map(|time| (time.boot_id, unix_millis.saturating_sub(time.uptime_millis)));
-        let change = OwnChange { setting, previous_setting: Some(self.get_timer_setting(peer)?), boot };
+        let change =
+            OwnChange { setting, previous_setting: Some(self.get_timer_setting(peer)?), boot, is_restored: false };
         self.update_own_changes(peer, |changes| changes.push(change))
     }
 
@@ -204,11 +207,11 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Removes each superseded change of [`OWN_CHANGES`] whose notice is cancelled, and whose setting no other message to `peer` has.
+    /// Removes each superseded change that has never left, whose notice is cancelled, and whose setting no other message to `peer` has.
     fn remove_cancelled_changes(&mut self, peer: ClientId) -> Result<()> {
         let changes = self.list_values(OWN_CHANGES, get_peer_keys(peer), usize::MAX)?;
         for [change, _] in changes.array_windows().filter(|[_, successor]| successor.previous_setting.is_none()) {
-            if !self.has_sent_setting(peer, change.setting, None)? {
+            if !change.is_restored && !self.has_sent_setting(peer, change.setting, None)? {
                 self.update_own_changes(peer, |changes| changes.retain(|other| other.setting != change.setting))?;
                 self.remove_from_setting_history(peer, change.setting)?;
             }
@@ -347,31 +350,25 @@ impl Transaction<'_> {
     }
 
     /// Applies [`Self::schedule_missed_timer`] to the messages to `peer` that lack a receipt, and to the received ones of a group. A
-    /// contact states the time of its setting, so that must not reach the rest of the conversation. The exception is a message that was
-    /// written before a recent restore and has arrived after it, since the restore can have lost the setting.
+    /// contact states the time of its setting, so that must not reach the rest of the conversation.
     fn schedule_missed_timers(&mut self, peer: ClientId, history: &SettingHistory) -> Result<()> {
         if self.find_contact(peer)?.is_none() {
             return Ok(());
         }
         let messages = self.load_complete_peer(peer)?.conversation.outgoing.list_progress().into_iter();
         let messages = BTreeMap::from_iter(messages.map(|message| (message.outbox_id, message)));
-        let restore_unix_millis = self.get(RECENT_RESTORE_TIME, SINGLE_KEY)?;
         for entry in self.list_last_entries(peer, 0..u64::MAX, usize::MAX)? {
-            let find_stated_time = |index, max_unix_millis| -> Result<u64> {
-                let stated_millis = self.get_erasable(INBOX, (index, 0, 0))?.map(|record| record.sent_unix_millis);
-                Ok(stated_millis.filter(|&millis| millis <= max_unix_millis).unwrap_or(0))
-            };
             let written_unix_millis = match entry.reference {
                 MessageReference::Outbox(id) => {
                     let Some(message) = messages.get(&Some(id)) else { continue };
                     self.bound_written_time(message.sent_unix_millis, message.first_round)?
                 }
                 // Its round is not stored, so a time after its arrival counts as unknown.
-                MessageReference::Inbox(index) if is_group_id(peer) => find_stated_time(index, entry.unix_millis)?,
-                MessageReference::Inbox(index) => match restore_unix_millis {
-                    Some(millis) if millis <= entry.unix_millis => find_stated_time(index, millis)?,
-                    _ => continue,
-                },
+                MessageReference::Inbox(index) if is_group_id(peer) => {
+                    let stated_millis = self.get_erasable(INBOX, (index, 0, 0))?.map(|record| record.sent_unix_millis);
+                    stated_millis.filter(|&millis| millis <= entry.unix_millis).unwrap_or(0)
+                }
+                MessageReference::Inbox(_) => continue,
             };
             self.schedule_missed_timer(history, (peer, entry.position, entry.reference, written_unix_millis))?;
         }

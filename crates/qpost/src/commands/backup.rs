@@ -120,7 +120,7 @@ pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
         print_line(LATER_MAIL_DISCLOSURE)?;
     }
     print_line(
-        "Once this client runs, your other backups no longer decrypt later mail. Keep this file, and make a new backup.",
+        "Your other backups stop decrypting a contact's mail once that contact has heard from this client. Make a new backup.",
     )?;
     print_line(format!(
         "Restored. Start the client with either --socks5 ADDRESS or --no-proxy: qpost client run --dir {}",

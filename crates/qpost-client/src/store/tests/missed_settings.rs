@@ -6,6 +6,7 @@ use qpost_runtime::BootTime;
 
 use super::erasure::{create_group_members, send_group_text};
 use super::file_transfers::transfer_cells;
+use super::ratchets::restore_after_minutes;
 use super::timers::create_online_pair;
 use super::*;
 
@@ -270,33 +271,21 @@ fn text_in_the_second_of_the_end_of_a_lifetime_stays() {
     }
 }
 
-/// The restore has lost the change. Only a text that was written before the restore and read after it can get that.
 #[test]
+#[should_panic(expected = "S852")]
 fn text_that_has_missed_a_change_disappears_at_its_restored_setter() {
-    for (restore_minute, has_timed_out, expected) in [(0, false, Some(60)), (0, true, None), (-7, false, None)] {
-        let (alice, bob) = create_online_pair();
-        let backup = alice.write_backup();
-        alice.change_setting_offline(bob.contact.id, Some(60), [10, 0]);
-        let (notice, content) = (alice.send_message(&bob, "notice", 100), CompressedContent::from_text("text"));
-        bob.update_at([-5; 2], |records| {
-            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
-        });
-        let cell = bob.submit_cell(95, DELIVERED).unwrap();
-        bob.receive_cell(&alice, &notice, None);
-        assert_eq!(bob.list_lifetimes(&alice)[1], Some(60));
-        let (disk, clock) = (MemoryDisk::new(), Clock::from_system().with_offset(60_000 * restore_minute));
-        let environment = Environment { clock, ..create_environment(&disk, 7) };
-        crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
-        let alice = Party::open(disk, 8);
-        alice.receive_cell(&bob, &cell, None);
-        for round in [100, 2000].into_iter().filter(|_| has_timed_out) {
-            alice.update(|records| {
-                records.expire_backup_secret(Watermark { round, ..UnreadSender(None).get_watermark(bob.contact.id) })
-            });
-        }
-        assert!(!transfer_cells(&bob, &alice, 101..130).is_empty());
-        assert_eq!(alice.list_lifetimes(&bob)[1], expected, "S852: {restore_minute}, has_timed_out is {has_timed_out}");
-    }
+    let (alice, bob) = create_online_pair();
+    let backup = alice.write_backup();
+    alice.change_setting_offline(bob.contact.id, Some(60), [10, 0]);
+    let (notice, content) = (alice.send_message(&bob, "notice", 100), CompressedContent::from_text("text"));
+    bob.update_at([-5; 2], |records| records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop));
+    let cell = bob.submit_cell(95, DELIVERED).unwrap();
+    bob.receive_cell(&alice, &notice, None);
+    assert_eq!(bob.list_lifetimes(&alice)[1], Some(60));
+    let alice = restore_after_minutes(&backup, 7, 0);
+    alice.receive_cell(&bob, &cell, None);
+    assert!(!transfer_cells(&bob, &alice, 101..130).is_empty());
+    assert_eq!(alice.list_lifetimes(&bob)[1], Some(60), "S852");
 }
 
 #[test]
@@ -329,4 +318,47 @@ fn cancelled_change_that_another_has_superseded_erases_no_text_of_the_contact() 
         alice.receive_cell(&bob, &bob.submit_cell(95, DELIVERED).unwrap(), None);
         assert_eq!(alice.list_lifetimes(&bob).pop(), Some(expected), "L850: cancelled_count is {cancelled_count}");
     }
+}
+
+#[test]
+fn cancelled_change_that_the_original_can_have_sent_reaches_a_text_of_the_contact() {
+    let (alice, bob) = create_online_pair();
+    let (content, notice) = (CompressedContent::from_text("text"), crate::erasure::format_notice(Some(10)));
+    let boot_time = |minute: u64| Some(BootTime { boot_id: 1, uptime_millis: 60_000 * minute });
+    let online_unix_millis = Clock::from_system().get_unix_millis();
+    alice.update(|records| {
+        (records.unix_millis, records.boot_time) = (online_unix_millis - 600_000, boot_time(90));
+        records.local_unix_millis = records.unix_millis;
+        records.change_timer_setting(bob.contact.id, Some(10))?;
+        records.queue_message(bob.contact.clone(), notice.clone(), &CompressedContent::from_text(&notice))
+    });
+    bob.update_at([-5; 2], |records| records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop));
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 0);
+    run_call(alice.client.set_lifetime_seconds(bob.contact.id, None));
+    assert!(run_call(alice.client.cancel_message(0)));
+    alice.update(|records| {
+        (records.unix_millis, records.boot_time) = (online_unix_millis, boot_time(100));
+        records.date_settings(100)
+    });
+    alice.receive_cell(&bob, &bob.submit_cell(95, DELIVERED).unwrap(), None);
+    assert_eq!(alice.list_lifetimes(&bob).pop(), Some(Some(10)), "L850");
+}
+
+/// The contact's cell states the first lifetime, although that has ended before the text.
+#[test]
+fn restored_setter_keeps_a_text_from_between_two_lifetimes() {
+    let (alice, bob) = create_online_pair();
+    let (backup, content) = (alice.write_backup(), CompressedContent::from_text("text"));
+    let notices = [(Some(60), 20, 80), (None, 15, 85), (Some(60), 5, 95)].map(|(seconds, age_minutes, round)| {
+        alice.change_setting_offline(bob.contact.id, seconds, [age_minutes, 0]);
+        alice.send_message(&bob, "notice", round)
+    });
+    bob.update_at([-10; 2], |records| records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop));
+    let alice = restore_after_minutes(&backup, 7, 0);
+    alice.receive_cell(&bob, &bob.submit_cell(90, DELIVERED).unwrap(), None);
+    bob.receive_cell(&alice, &notices[0], Some(85));
+    let first_cell = bob.send_message(&alice, "answer", 96);
+    notices[1..].iter().for_each(|notice| bob.receive_cell(&alice, notice, (notice.0 == 85).then_some(95)));
+    alice.receive_cell(&bob, &first_cell, None);
+    assert_eq!([alice.list_lifetimes(&bob)[1], bob.list_lifetimes(&alice)[1]], [None; 2]);
 }
