@@ -61,7 +61,7 @@ A model settled these.
 | A cancelled, superseded notice erases a contact's texts. | Real: [L850](bugs/L850-cancelled-superseded-lifetime.md). |
 | A cancelled long text names its sender as a flooder. | Real: [W853](bugs/W853-cancelled-text-counts-as-flood.md). |
 | `possibly_expired_cell_count` rose after the search. | Real: [W854](bugs/W854-range-grows-after-the-search.md). |
-| A disappeared text stayed at a restored recipient. | Real: [S852](bugs/S852-text-at-a-restored-setter.md). |
+| A disappeared text stayed at a restored recipient. | Real, and open: [S852](bugs/S852-text-at-a-restored-setter.md). |
 | A text from 0.8 s after `off` was erased. | Real: [L851](bugs/L851-text-in-the-second-of-off.md). |
 | While servers abandoned every second scan, receipts were missing after 230 rounds. | Not reproduced in the model of reading, where 24 cells take at most 22 rounds (`mail_is_read_although_every_second_round_or_pass_has_no_reply`). With every second pass lost in the reference network, one case took 2,968. The runs were not repeated. |
 | A read error hides an outdated mirror. | Real: [L855](bugs/L855-unreadable-outdated-mirror.md). |
