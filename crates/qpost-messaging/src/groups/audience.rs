@@ -16,12 +16,17 @@ use super::{Group, GroupEpoch, KnownEpoch, Member, WritePermit};
 use crate::messages::{GroupText, MessageId, Outgoing};
 use crate::rules::is_rule_enabled;
 
-/// The most rounds from an addition on an online owner to the start of its epoch.
+/// The usual bound on the rounds from an addition on an online owner to the start of its epoch.
 const MAX_ADDITION_ROUNDS: u64 = 3;
 
-/// Returns whether `member` lacks the key of `epoch`, but can have been added before a text that has left in `round` was queued.
-fn may_be_omitted(member: &Member, epoch: u64, round: Round) -> bool {
-    (epoch.saturating_add(1)..=round.saturating_add(MAX_ADDITION_ROUNDS)).contains(&member.first_epoch)
+/// Returns whether `member` lacks the key of `text`, but can have been added before that was queued. The text has left in `round`, which
+/// decides if `addition_unix_millis` is unknown, and thus 0.
+fn may_be_omitted(member: &Member, addition_unix_millis: u64, text: Omission, round: Round) -> bool {
+    text.epoch < member.first_epoch
+        && match addition_unix_millis {
+            0 => member.first_epoch <= round.saturating_add(MAX_ADDITION_ROUNDS),
+            _ => addition_unix_millis <= text.unix_millis,
+        }
 }
 
 /// A deleted text that the members may have rejected.
@@ -249,10 +254,9 @@ impl Group {
 
     /// Returns the newest epoch that has added a member which lacks the key of `range`, perhaps before a text of it was queued.
     fn find_omitted_epoch(&self, range: &TextRange) -> Option<u64> {
-        let is_omitted = |member: &&Member| {
-            may_be_omitted(member, range.epoch, range.last_round)
-                && self.get_addition_time(member) <= range.last_unix_millis
-        };
+        let text = Omission { epoch: range.epoch, unix_millis: range.last_unix_millis };
+        let is_omitted =
+            |member: &&Member| may_be_omitted(member, self.get_addition_time(member), text, range.last_round);
         self.members.iter().filter(is_omitted).map(|member| member.first_epoch).max()
     }
 
@@ -332,12 +336,13 @@ impl Group {
     /// Lets an owner tell the newcomers of the `latest_text` in the cell of submission `id`, because its writer may be excluded before it
     /// can do that.
     pub fn forward_omission(&mut self, id: SubmissionId, latest_text: Option<Omission>) {
-        let Some((ownership, text)) = self.ownership.as_mut().zip(latest_text) else { return };
-        let newcomers = self.members.iter().filter(|member| may_be_omitted(member, text.epoch, id.round));
-        for member in
-            newcomers.filter(|member| get_ledger_id(member.id) != id.client && is_rule_enabled!(ForwardOmission))
-        {
-            ownership.record_omission(member.id, id.client, text);
+        let Some(text) = latest_text.filter(|_| self.is_owned() && is_rule_enabled!(ForwardOmission)) else { return };
+        // An addition can wait for its epoch.
+        for member in self.list_members().into_iter().filter(|member| get_ledger_id(member.id) != id.client) {
+            let present = self.members.iter().find(|present| present.id == member.id).unwrap_or(&member);
+            if may_be_omitted(present, self.get_addition_time(&member), text, id.round) {
+                self.ownership.iter_mut().for_each(|ownership| ownership.record_omission(member.id, id.client, text));
+            }
         }
     }
 

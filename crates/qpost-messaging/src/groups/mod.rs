@@ -191,8 +191,7 @@ pub struct Group {
     addition_times: BTreeMap<u64, u64>,
     /// By writer: the time of the latest omitted text that has been reported. Later cells repeat its omission.
     omission_times: BTreeMap<ClientId, u64>,
-    /// See [`Self::poll_loss`].
-    #[serde(skip)]
+    /// See [`Self::poll_loss`]. It is stored, so that no caller can drop it.
     has_loss: bool,
     /// The row of the owner's latest undecryptable cell, or the first one after this client's reinstatement, until a snapshot from a later one.
     undecrypted_row: Option<u64>,

@@ -85,7 +85,7 @@ pub(super) enum QueuedChange {
 /// The latest request of the user to add a member.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Invitation {
-    /// The time of the request that has started the membership.
+    /// The time of the request that has started the membership, or 0 if that is unknown.
     unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
     round: Round,
@@ -343,6 +343,21 @@ pub(super) fn apply_changes(members: &[Member], changes: &[QueuedChange], number
     members
 }
 
+fn count_writers(members: &[Member]) -> usize {
+    members.iter().filter(|member| member.is_writer).count()
+}
+
+/// Returns `members` without the latest additions beyond [`MAX_MEMBERS`], and with those beyond [`MAX_WRITERS`] as read-only. A restored
+/// owner can accept a request before it learns that its original has filled `old_members`, and no member accepts a longer list.
+fn limit_members(mut members: Vec<Member>, old_members: &[Member]) -> Vec<Member> {
+    members.truncate(MAX_MEMBERS + 1);
+    let excess_count = count_writers(&members).saturating_sub(MAX_WRITERS + 1);
+    let mut writers = Vec::from_iter(members.iter_mut().rev().filter(|member| member.is_writer));
+    writers.sort_by_key(|member| old_members.iter().any(|old| old.id == member.id && old.is_writer));
+    writers.into_iter().take(excess_count).for_each(|member| member.is_writer = false);
+    members
+}
+
 /// Returns whether a membership of `old_members` is not among `new_members`.
 fn has_removal(old_members: &[Member], new_members: &[Member]) -> bool {
     let is_kept = |old: &Member| new_members.iter().any(|new| (new.id, new.first_epoch) == (old.id, old.first_epoch));
@@ -361,6 +376,13 @@ impl Group {
     /// Returns the members with the changes that no epoch has applied yet, the owner first.
     pub fn list_members(&self) -> Vec<Member> {
         apply_changes(&self.members, self.ownership.as_ref().map_or(&[], |ownership| &ownership.changes), u64::MAX)
+    }
+
+    /// Returns the members whose queued addition or promotion exceeds a limit, so that the next epoch omits it.
+    pub fn list_excess_ids(&self) -> Vec<ClientId> {
+        let members = if self.is_change_pending() { self.list_members() } else { Vec::new() };
+        let limited_members = limit_members(members.clone(), &self.members);
+        members.iter().filter(|member| !limited_members.contains(member)).map(|member| member.id).collect()
     }
 
     /// Returns whether the owner knows that the member `id` has accepted its invitation.
@@ -390,10 +412,10 @@ impl Group {
         }
         let requests = Vec::from_iter(changes.iter().copied().map(QueuedChange::Request));
         let members = apply_changes(&old_members, &requests, u64::MAX);
-        if members.len() > MAX_MEMBERS + 1 {
+        if members.len() > old_members.len().max(MAX_MEMBERS + 1) {
             return Err(ChangeError::TooManyMembers);
         }
-        if members.iter().filter(|member| member.is_writer).count() > MAX_WRITERS + 1 {
+        if count_writers(&members) > count_writers(&old_members).max(MAX_WRITERS + 1) {
             return Err(ChangeError::TooManyWriters);
         }
         ownership.changes.extend(requests.into_iter().filter(|_| members != old_members));
@@ -426,6 +448,9 @@ impl Group {
         let is_unknown = ownership.restored_change_count.is_some() && matches!(change, QueuedChange::Departure { .. });
         if is_unknown || apply_changes(&members, &[change], u64::MAX) != members {
             ownership.changes.push(change);
+            if let QueuedChange::Return { id, .. } = change {
+                ownership.invitations.entry(id).and_modify(|invitation| invitation.unix_millis = 0);
+            }
         }
     }
 
@@ -637,6 +662,7 @@ impl Group {
         }
         ownership.is_sending_last_texts &= !is_closing;
         let members = if is_closing { Vec::new() } else { apply_changes(&self.members, &changes, number) };
+        let members = limit_members(members, &self.members);
         if self.confirmed_epoch > number {
             (self.confirmed_epoch, self.missing_epoch) = (number, Some(number - 1));
             ownership.start_list_collection();

@@ -1,7 +1,9 @@
 //! The reading of groups: their writers' pages, the cells that those name, and the passing of their epochs.
 
 use qpost_field::Fp;
-use qpost_messaging::groups::{DropboxSize, Group, Membership, OpenedCell, OwnerCells, Reading};
+use qpost_messaging::groups::{
+    DropboxSize, Group, MAX_MEMBERS, MAX_WRITERS, Membership, OpenedCell, OwnerCells, Reading,
+};
 use qpost_messaging::{Arrival, Watermark};
 use qpost_protocol::contact::{Contact, get_ledger_id};
 use qpost_protocol::keys::NetworkId;
@@ -160,7 +162,15 @@ impl Reader {
                 list_key: &list_key,
             };
             let had_recent_removal = group.has_recent_removal();
+            let excess_ids = group.list_excess_ids();
             group.handle_reading(&reading, rng);
+            if !excess_ids.is_empty() && group.list_excess_ids().is_empty() {
+                tracing::warn!(
+                    "a group had more members than this client's backup, so {} addition(s) since the restore exceed the limit of \
+                     {MAX_WRITERS} writers and are read-only, or that of {MAX_MEMBERS} members and are omitted; see `qpost group show`",
+                    excess_ids.len()
+                );
+            }
             records.recover_group_setting(id, group)?;
             records.requeue_expired_group_parts(id, rows.start)?;
             records.hold_group_texts(id, group, reading.round)?;

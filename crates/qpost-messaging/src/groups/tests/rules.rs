@@ -1489,3 +1489,71 @@ fn removal_is_pending_while_a_writer_that_the_restored_owner_does_not_know_uses_
     }
     assert!(owner.is_removal_pending() || !can_send_text(&newcomer, 12), "S832");
 }
+
+#[test]
+fn notice_of_loss_in_an_invitation_outlasts_the_storing_of_its_group() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(69));
+    owner.forward_omission(SUBMISSION, Some(Omission { epoch: 1, unix_millis: 2 * 60_000 }));
+    let newcomer = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+    let mut stored: Group = qpost_protocol::codec::decode(&qpost_protocol::codec::encode(&newcomer)).unwrap();
+    assert_eq!([(); 2].map(|()| stored.poll_loss()), [true, false], "L834");
+}
+
+/// The user adds client 3 in round 5, and its epoch starts in round 30. Only the writer or only the owner reports the text.
+#[test]
+fn newcomer_whose_addition_has_waited_is_told_only_of_a_text_that_follows_the_request() {
+    for (round, is_forwarded) in [(4, false), (4, true), (6, false), (6, true)] {
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(70));
+        let mut conversation = Conversation::default();
+        apply_snapshots(&mut owner, std::slice::from_mut(&mut writer));
+        owner.request_changes(&[Change::Add { id: NEWCOMER, is_writer: false }], 5 * 60_000).unwrap();
+        send_text(&mut writer, &mut conversation, round, 70).unwrap();
+        let text = Omission { epoch: 2, unix_millis: round * 60_000 };
+        owner.forward_omission(SubmissionId { round, ..SUBMISSION }, is_forwarded.then_some(text));
+        apply_reading(&mut owner, 30);
+        apply_snapshots(&mut owner, std::slice::from_mut(&mut writer));
+        let mut newcomer = Group::from_snapshot(NEWCOMER, ClientId(0), take_snapshot(&mut owner, NEWCOMER)).unwrap();
+        writer.update_audiences(&mut conversation.outgoing);
+        let permit = poll_permit(&mut writer, &conversation, 31).filter(|_| !is_forwarded);
+        permit.iter().for_each(|permit| newcomer.handle_omissions(MEMBER, &permit.omissions));
+        assert_eq!(newcomer.poll_loss(), round > 5, "L835: round {round}, is_forwarded={is_forwarded}");
+    }
+}
+
+/// The member has read the text of round 3, left, and accepted a repeated invitation.
+#[test]
+fn returning_member_gets_no_omission_for_a_text_from_long_before_its_return() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(71));
+    let mut conversation = Conversation::default();
+    deliver_snapshots(&mut owner);
+    send_text(&mut owner, &mut conversation, 3, 30).unwrap();
+    owner.handle_reply(MEMBER, (2, 0), Reply::Returned);
+    apply_reading(&mut owner, 30);
+    deliver_snapshots(&mut owner);
+    owner.update_audiences(&mut conversation.outgoing);
+    assert!(!conversation.outgoing.is_floor_cell_due());
+}
+
+/// The backup has room for one writer, or for one member. The original and the restored owner each use it.
+#[test]
+fn addition_of_a_restored_owner_that_no_longer_fits_exceeds_no_limit() {
+    for is_writer in [true, false] {
+        let rng = &mut Rng::seed_from_u64(72);
+        let mut original = create_largest_group(0, rng);
+        let removed_ids = if is_writer { vec![2, 100] } else { vec![100] };
+        original
+            .request_changes(&Vec::from_iter(removed_ids.into_iter().map(ClientId).map(Change::Remove)), 0)
+            .unwrap();
+        apply_reading(&mut original, 1);
+        let mut restored = original.clone();
+        apply_change(&mut original, Change::Add { id: ClientId(300), is_writer }, 2);
+        restored.handle_restore();
+        restored.request_changes(&[Change::Add { id: ClientId(301), is_writer }], 0).unwrap();
+        restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 20);
+        apply_reading(&mut restored, 3);
+        let bytes = restored.poll_snapshot(MEMBER, SUBMISSION).into_bytes();
+        assert!(restored.newest_epoch == 3 && Notice::from_bytes(&bytes).is_some(), "L836");
+        let find_role = |id| restored.members.iter().find(|member| member.id.0 == id).map(|member| member.is_writer);
+        assert_eq!([300, 301].map(find_role), [Some(is_writer), is_writer.then_some(false)]);
+    }
+}
