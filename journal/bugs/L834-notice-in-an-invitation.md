@@ -9,4 +9,6 @@ The model keeps its groups in memory.
 
 **Test.** `notice_of_loss_in_an_invitation_outlasts_the_storing_of_its_group` failed before.
 
+The finder's script passes.
+
 **Cost.** One stored byte.

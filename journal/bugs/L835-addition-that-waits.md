@@ -9,4 +9,6 @@ whose first addition would otherwise make its earlier texts a loss.
 
 **Tests.** `newcomer_whose_addition_has_waited_is_told_only_of_a_text_that_follows_the_request` failed before. `returning_member_gets_no_omission_for_a_text_from_long_before_its_return` guards the fix.
 
+The finder's script passes.
+
 **Cost.** One cell of each writer that has written during the wait. A clock that is wrong by some time can cause a needless notice for the texts of that time.

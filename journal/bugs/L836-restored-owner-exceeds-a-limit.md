@@ -14,4 +14,6 @@ so it missed texts without a notice, and went on using a key that a removed memb
 
 **Test.** `addition_of_a_restored_owner_that_no_longer_fits_exceeds_no_limit` failed before.
 
+The finder's script passes.
+
 **Cost.** Such a request applies only in part.

@@ -28,4 +28,6 @@ Only more polls for everybody, or another layout of the stored table, would chan
 **Tests.** `member_that_has_read_8_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_400_rounds` failed before. `member_reads_all_writers_of_one_column_without_a_notice_of_loss_if_the_retention_has_8_rounds_for_each` is new, and
 `member_that_has_read_12_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_40_rounds` is expected to fail. The finder left no script.
 
-**Cost.** A network with over 1,008 mailboxes and a short retention now has routine sweeps, within their budget, as one with the default retention has. That was not measured on processes.
+**Cost.** A network with over 1,008 mailboxes and a short retention now has routine sweeps, within their budget, as one with the default retention has. There they start after 2,520 lines at the latest. That was not measured on processes.
+
+**Review.** Another model found no dependence on mail. The table needs room in the budget of long fetches, and at least one line in four rounds. The other tests of the reading model have the same rule.

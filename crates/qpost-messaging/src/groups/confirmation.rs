@@ -35,8 +35,8 @@ pub(super) struct Reports {
     setting: Option<TimerSetting>,
     /// By epoch: the tagged lists that were the newest of their senders, until this restored owner has a later epoch.
     newest_lists: BTreeMap<u64, MemberList>,
-    /// The latest epoch whose tagged list has been applied. The roles in an earlier one are outdated.
-    pub role_epoch: u64,
+    /// The latest tagged list that has been applied. It can outdate the roles in an earlier one.
+    pub latest_list: Option<MemberList>,
     /// By sender. Release 0.4.0 tagged no list, so any member can have forged one.
     untagged_lists: BTreeMap<ClientId, MemberList>,
     /// The latest setting without a tag, its sender, and the owner's setting at its arrival.

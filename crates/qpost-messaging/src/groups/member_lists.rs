@@ -22,6 +22,8 @@ pub type ListTag = [u8; 16];
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MemberList {
     pub(super) epoch: u64,
+    /// The latest confirmation up to `epoch`, or 0. The owner that has issued this list can have lacked any epoch before that.
+    pub(super) confirmed_epoch: u64,
     /// Empty if the epoch does not list the client that has this value.
     pub(super) members: Vec<Member>,
     pub(super) tag: ListTag,
@@ -39,13 +41,20 @@ impl MemberList {
 
     /// An empty list needs no tag, because it concerns only its holder.
     pub(super) fn is_authentic(&self, key: &Secret, id: GroupId) -> bool {
-        self.members.is_empty() || compute_list_tag(key, id, self.epoch, &self.members).ct_eq(&self.tag).into()
+        let tag = compute_list_tag(key, id, [self.epoch, self.confirmed_epoch], &self.members);
+        self.members.is_empty() || tag.ct_eq(&self.tag).into()
+    }
+
+    /// Returns whether the owner has made the client `id` a writer again after `epoch`, in which it was read-only.
+    pub(super) fn shows_promotion(&self, id: ClientId, epoch: u64) -> bool {
+        (self.confirmed_epoch..self.epoch).contains(&epoch)
+            && self.members.iter().any(|member| member.id == id && member.is_writer)
     }
 }
 
-/// Returns the tag of the `members` of `epoch` in group `id`.
-pub(super) fn compute_list_tag(key: &Secret, id: GroupId, epoch: u64, members: &[Member]) -> ListTag {
-    truncate_tag(key.derive_secret("member list tag", &(id, epoch, members)))
+/// Returns the tag of the `members` in group `id`. `epochs` are their epoch and the latest confirmed one.
+pub(super) fn compute_list_tag(key: &Secret, id: GroupId, epochs: [u64; 2], members: &[Member]) -> ListTag {
+    truncate_tag(key.derive_secret("member list tag", &(id, epochs, members)))
 }
 
 fn compute_setting_tag(key: &Secret, id: GroupId, setting: TimerSetting) -> ListTag {

@@ -448,7 +448,12 @@ impl Group {
         }
         let missing_epochs = self.missing_epoch.into_iter().chain(unknown_epoch).chain([recipient_state.omitted_epoch]);
         self.missing_epoch = missing_epochs.filter(|&number| number > self.erased_epoch && !self.has_key(number)).max();
-        let list = MemberList { epoch: number, members, tag: recipient_state.list_tag };
+        let list = MemberList {
+            epoch: number,
+            confirmed_epoch: recipient_state.confirmed_epoch,
+            members,
+            tag: recipient_state.list_tag,
+        };
         if self.ownership.is_none() {
             self.record_setting(TaggedSetting { setting: timer, tag: recipient_state.setting_tag });
             self.record_member_list(list, is_confirmed);

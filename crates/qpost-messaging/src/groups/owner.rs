@@ -74,8 +74,8 @@ pub(super) enum QueuedChange {
     /// The client `id` has left after `epoch`, but the user has invited it again. The new membership is in the owner's snapshots, so that
     /// the reply cannot remove that client after a restore.
     Return { id: ClientId, epoch: u64 },
-    /// The original of this restored owner has made the client read-only.
-    Demotion(ClientId),
+    /// The original of this restored owner has made the client `id` read-only by `epoch`.
+    Demotion { id: ClientId, epoch: u64 },
     /// The owner has queued a text, whose audience has the earlier changes and no later addition.
     Text(MessageId),
     /// The addition that a backup has queued. The original can have applied it from `member.first_epoch` on, and removed that member since.
@@ -334,7 +334,7 @@ pub(super) fn apply_changes(members: &[Member], changes: &[QueuedChange], number
                 let member = members.iter_mut().find(|member| member.id == id && member.first_epoch <= epoch);
                 member.into_iter().for_each(|member| member.first_epoch = number);
             }
-            QueuedChange::Demotion(id) => {
+            QueuedChange::Demotion { id, .. } => {
                 members.iter_mut().filter(|member| member.id == id).for_each(|member| member.is_writer = false)
             }
             QueuedChange::Text(_) => {}
@@ -576,12 +576,15 @@ impl Group {
             });
         }
         // A list without a tag, or without members, has no writer.
-        let is_writer = |id| list.members.iter().any(|listed| listed.id == id && listed.is_writer);
-        if let Some(owner) =
-            self.ownership.as_mut().filter(|owner| is_writer(own_id) && owner.reports.role_epoch < epoch)
+        if let Some(Ownership { changes, reports, .. }) =
+            self.ownership.as_mut().filter(|_| count_writers(&list.members) > 0)
         {
-            owner.reports.role_epoch = epoch;
-            owner.changes.retain(|change| !matches!(*change, QueuedChange::Demotion(id) if is_writer(id)));
+            changes.retain(
+                |change| !matches!(*change, QueuedChange::Demotion { id, epoch } if list.shows_promotion(id, epoch)),
+            );
+            if reports.latest_list.as_ref().is_none_or(|latest| latest.epoch < epoch) {
+                reports.latest_list = Some(list.clone());
+            }
         }
         let is_demoted = |listed: &&Member| {
             let is_same_membership =
@@ -591,12 +594,16 @@ impl Group {
                 && self.members.iter().any(is_same_membership)
                 && self.ownership.as_ref().is_some_and(|owner| {
                     (owner.restored_epoch + 1..self.confirmed_epoch).contains(&epoch)
-                        && owner.reports.role_epoch == epoch
+                        && !owner
+                            .reports
+                            .latest_list
+                            .as_ref()
+                            .is_some_and(|latest| latest.shows_promotion(listed.id, epoch))
                         && !owner.is_invited_after(listed.id, epoch)
                 })
         };
         for id in Vec::from_iter(list.members.iter().filter(is_demoted).map(|member| member.id)) {
-            self.queue_removal(QueuedChange::Demotion(id));
+            self.queue_removal(QueuedChange::Demotion { id, epoch });
         }
         self.inform_former_members(&list.members, epoch);
     }
@@ -738,9 +745,12 @@ impl Group {
     pub fn poll_snapshot(&mut self, recipient: ClientId, submission: SubmissionId) -> Notice {
         let (mut removal, mut recipient_state, mut epochs) = (None, RecipientState::default(), BTreeMap::new());
         let member = self.members.iter().find(|member| member.id == recipient);
+        recipient_state.confirmed_epoch =
+            if self.confirmed_epoch <= self.newest_epoch { self.confirmed_epoch } else { 0 };
         if let Some(ownership) = &mut self.ownership {
             if let Some(key) = ownership.list_key.as_ref().filter(|_| member.is_some()) {
-                recipient_state.list_tag = compute_list_tag(key, self.id, self.newest_epoch, &self.members);
+                recipient_state.list_tag =
+                    compute_list_tag(key, self.id, [self.newest_epoch, recipient_state.confirmed_epoch], &self.members);
             }
             if let Some(delivery) = ownership.deliveries.get_mut(&recipient) {
                 (removal, recipient_state.omitted_epoch) = (delivery.removal, delivery.last_epoch);
@@ -785,8 +795,6 @@ impl Group {
                 epochs.entry(number).and_modify(|exclusion| exclusion.writers.clone_from(&known.epoch.writers));
             }
         }
-        recipient_state.confirmed_epoch =
-            if self.confirmed_epoch <= self.newest_epoch { self.confirmed_epoch } else { 0 };
         if member.is_none() {
             let start = removal.unwrap_or_else(|| self.get_removal_start(recipient));
             epochs.entry(self.newest_epoch).or_insert(create_removal_epoch(self.newest_epoch, start));

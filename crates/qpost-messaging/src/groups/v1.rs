@@ -107,8 +107,12 @@ impl From<V1Group> for Group {
             ..Self::new(old.id, old.name, old.own_id, old.owner)
         };
         if group.ownership.is_none() && !is_closed {
-            group.member_lists =
-                vec![MemberList { epoch: old.newest_epoch, members: old.members.clone(), tag: [0; 16] }];
+            group.member_lists = vec![MemberList {
+                epoch: old.newest_epoch,
+                confirmed_epoch: 0,
+                members: old.members.clone(),
+                tag: [0; 16],
+            }];
         }
         let numbers = group.list_key_numbers();
         group.record_member_ids(&old.members, &numbers);

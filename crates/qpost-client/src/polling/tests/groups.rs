@@ -322,6 +322,12 @@ fn member_reads_all_writers_of_one_column_without_a_notice_of_loss_if_the_retent
 }
 
 #[test]
+fn member_reads_12_writers_of_one_column_without_a_notice_of_loss_although_10_percent_of_its_fetches_fail() {
+    let group = read_writers_of_one_column(12, 200, 0.1).groups.remove(0);
+    assert!(group.unread.is_empty() && !group.has_loss);
+}
+
+#[test]
 #[should_panic(expected = "W706")]
 fn member_that_has_read_12_writers_of_one_column_gets_no_notice_of_loss_with_a_retention_of_40_rounds() {
     let group = read_writers_of_one_column(12, 40, 0.0).groups.remove(0);

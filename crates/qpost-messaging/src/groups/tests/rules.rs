@@ -1557,3 +1557,26 @@ fn addition_of_a_restored_owner_that_no_longer_fits_exceeds_no_limit() {
         assert_eq!([300, 301].map(find_role), [Some(is_writer), is_writer.then_some(false)]);
     }
 }
+
+/// Only client 2 has read its change to read-only in epoch 3. An earlier restored owner has confirmed it as a writer in epoch 10.
+#[test]
+fn list_of_an_earlier_restored_owner_cancels_no_change_to_read_only() {
+    for indices in [[0, 1], [1, 0]] {
+        let (mut original, member) = create_lagging_member(&mut Rng::seed_from_u64(73));
+        let mut restored_owners = [original.clone(), original.clone()];
+        apply_change(&mut original, Change::Add { id: OTHER, is_writer: false }, 3);
+        let mut members =
+            [member, Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut original, OTHER)).unwrap()];
+        for (owner, round) in restored_owners.iter_mut().zip([10, 20]) {
+            owner.handle_restore();
+            owner.handle_undecrypted_cell(ClientId(0), 30);
+            apply_reading(owner, round - 1);
+            owner.confirm_members().unwrap();
+            apply_reading(owner, round);
+        }
+        let [first, second] = &mut restored_owners;
+        apply_snapshots(first, &mut members[..1]);
+        indices.into_iter().for_each(|index| deliver_reply(&mut members[index], second));
+        assert!(!second.list_members()[2].is_writer, "W833: {indices:?}");
+    }
+}
