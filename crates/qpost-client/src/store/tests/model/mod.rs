@@ -170,6 +170,11 @@ fn no_text_is_withheld_needlessly_after_three_moves() {
 }
 
 #[test]
+fn text_waits_with_its_old_header_after_a_release_has_reordered_it() {
+    assert_eq!(find_violation(&Scenario::generate_with_moves(1_000_158), None), None);
+}
+
+#[test]
 fn absent_recipient_of_long_files_violates_no_invariant() {
     assert_eq!(find_violation(&Scenario::generate_with_long_files(0), None), None);
 }
