@@ -63,6 +63,8 @@ pub struct LedgerSummary {
     pub stage: u64,
     /// The round of the last block.
     pub round: Round,
+    /// The round of the latest commit.
+    pub last_committed_round: Option<Round>,
     /// The parameters that are in effect.
     pub parameters: EffectiveParameters,
     /// The serial of the latest order for parameters that the ledger has applied, or that a restart has superseded.

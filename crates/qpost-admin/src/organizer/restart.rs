@@ -264,6 +264,7 @@ impl Organizer {
         let members = ledger.members.iter().map(|&(id, _)| id).collect();
         let surveyed_state = StateOutline { id: ledger.id, members, threshold: ledger.threshold };
         let permit = self.signing_key.sign_value(network, permit);
+        let endpoints = survey.committing_servers.clone().into_iter().chain(endpoints).collect();
         let file = RestartFile { permit, order, activation_seed, endpoints, surveyed_state };
         Ok((OrderFile { network, orders: Vec::new(), confirmers: Confirmers::Founders(Box::new(file)) }, plan))
     }

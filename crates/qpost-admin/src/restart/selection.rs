@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_protocol::admission::Grant;
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::lineage::Lineage;
+use qpost_protocol::lineage::{Lineage, get_start_quorum};
 use qpost_protocol::parameters::{EffectiveParameters, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, StateId};
 use qpost_protocol::{Round, ServerId};
@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::plan::{MIN_SURVIVORS, list_unrepairable_rows};
 use super::survey::{Reports, SurveyRequest};
 use crate::error::AdminError;
+
+/// A lineage counts as committing for this many rounds after the round of its latest commit.
+const MAX_COMMIT_AGE_ROUNDS: Round = 4;
 
 /// A lineage that the restart does not continue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,9 @@ pub(super) struct Founder {
     /// `None` for a member.
     pub returning_admission: Option<ServerAdmission>,
     pub served_round: Round,
+    /// The lineage of its own ledger.
+    pub lineage: Lineage,
+    pub endpoint: Endpoint,
 }
 
 /// What a survey has found among the unrevoked servers.
@@ -113,10 +119,33 @@ impl Findings<'_> {
                 grant: admission.grant.clone(),
                 returning_admission: member.is_none().then(|| admission.clone()),
                 served_round: report.served_round,
+                lineage: report.ledger.id.lineage,
+                endpoint: endpoint.clone(),
             };
             (is_allowed && report.holdings.chain_key.is_some()).then_some((admission.get_id(), founder))
         };
         self.reports.values().filter_map(create_founder).collect()
+    }
+
+    /// Removes and returns the `founders` whose lineages are not `base`, not below `fence_lineage`, and still commit at `unix_millis`,
+    /// if they leave the others without a quorum. Each commit erases their founder keys, and only a start of the others fences them.
+    pub fn extract_committing_servers(
+        &self,
+        founders: &mut BTreeMap<ServerId, Founder>,
+        (base, fence_lineage): (Lineage, Lineage),
+        unix_millis: u64,
+    ) -> BTreeMap<ServerId, Endpoint> {
+        let has_recent_commit = |Candidate { summary, .. }: &Candidate| {
+            let min_round = summary.parameters.value.get_round_at(unix_millis).saturating_sub(MAX_COMMIT_AGE_ROUNDS);
+            summary.last_committed_round >= Some(min_round)
+        };
+        let is_committing = |&Founder { lineage, .. }: &Founder| {
+            lineage != base && lineage >= fence_lineage && self.candidates.get(&lineage).is_some_and(has_recent_commit)
+        };
+        let signer_count = founders.values().filter(|founder| !is_committing(founder)).count();
+        let is_blocking = (MIN_SURVIVORS..get_start_quorum(founders.len())).contains(&signer_count);
+        let extracted = founders.extract_if(.., |_, founder| is_blocking && is_committing(founder));
+        extracted.map(|(id, founder)| (id, founder.endpoint)).collect()
     }
 
     /// The highest rank is the default. Seized servers could add rows to a lineage in which they are over t of the signers.

@@ -39,7 +39,7 @@ pub struct RestartFile {
     pub order: RestartOrder,
     /// The seed of the activation key. No other file has it.
     pub activation_seed: IdentitySeed,
-    /// The endpoint of each founder.
+    /// The endpoint of each founder, and of each of the [`super::Survey::committing_servers`].
     pub endpoints: BTreeMap<ServerId, Endpoint>,
     /// The surveyed state.
     pub surveyed_state: StateOutline,
@@ -279,7 +279,8 @@ impl Submission<'_> {
         }
     }
 
-    /// Sends `certificate` to `founders` until over two thirds of all have installed its lineage.
+    /// Sends `certificate` to `founders` and the committing servers until over two thirds of all founders have installed its
+    /// lineage.
     async fn distribute_certificate(
         &mut self,
         mut founders: Vec<ServerId>,
@@ -289,7 +290,8 @@ impl Submission<'_> {
                                    if that fails too, repeat the restart";
         let (deadline, reachable_count) = (Instant::now() + INSTALLATION_TIMEOUT, founders.len());
         (self.last_refusal, self.last_failure) = (None, "the others have committed since they signed".into());
-        let mut uninformed = founders.clone();
+        let committing_servers = self.file.endpoints.keys().filter(|id| !self.keys.contains_key(id));
+        let mut uninformed = Vec::from_iter(founders.iter().chain(committing_servers).copied());
         loop {
             let create_request = |_: &Self, _| RestartRequest::Activate(Box::new(certificate.clone()));
             let responses = self.ask_founders(uninformed.clone(), create_request).await;
@@ -315,7 +317,7 @@ pub(crate) async fn submit_restart(
     let RestartFile { permit, order, endpoints, .. } = file;
     if !permit.is_signed_by(network, &network)
         || permit.value.order_digest != order.compute_digest()
-        || !order.founders.iter().eq(endpoints.keys().copied())
+        || !order.founders.iter().all(|id| endpoints.contains_key(&id))
     {
         return Err(AdminError::InvalidInput("the order does not have the organizer's signature".into()));
     }
@@ -331,8 +333,8 @@ pub(crate) async fn submit_restart(
         last_refusal: None,
         last_failure: "the others sent invalid answers".into(),
     };
-    let (lineages, fence) = submission.query_statuses(order.founders.iter().collect()).await;
-    let founders = Vec::from_iter(lineages.keys().copied());
+    let (lineages, fence) = submission.query_statuses(endpoints.keys().copied().collect()).await;
+    let founders = Vec::from_iter(lineages.keys().copied().filter(|&id| order.founders.contains(id)));
     let fence_lineage = fence.as_ref().map_or(0, |fence| fence.start.lineage);
     let certificate = match fence {
         Some(fence) if fence.permit == *permit => fence,

@@ -85,6 +85,8 @@ pub struct Survey {
     pub grants: Vec<Signed<Grant<ServerId>>>,
     /// The other servers that answered, unless the members can admit them later at no loss.
     pub returning_servers: Vec<ServerAdmission>,
+    /// The servers of an abandoned lineage that cannot be founders, because it still commits. The start fences them.
+    pub committing_servers: BTreeMap<ServerId, Endpoint>,
     /// The orders of `revoke-online` on the surveying machine, oldest first. The ledger may have lost them.
     pub online_orders: Vec<Signed<Order>>,
     /// The other lineages that are higher, or that have rows which `ledger` lacks.
@@ -243,6 +245,7 @@ pub async fn survey_lineage(
     lineage: Option<Lineage>,
 ) -> Result<Survey, AdminError> {
     let mut findings = Findings { request, reports: Reports::new(), candidates: BTreeMap::new() };
+    let start_unix_millis = environment.clock.get_unix_millis();
     let (mut asked, mut repeated_pass_count) = (BTreeSet::new(), 0);
     let (mut names, mut endpoints): (Vec<_>, Vec<_>) =
         request.bootstrap.iter().cloned().partition(Endpoint::is_rendezvous_name);
@@ -293,6 +296,11 @@ pub async fn survey_lineage(
     let base = findings.select_base(lineage)?;
     let (abandoned_lineages, mut founders) =
         (findings.list_abandoned_lineages(&base.summary), findings.list_founders(base));
+    let fences = findings.reports.values().filter_map(|(_, report)| report.fence.clone());
+    let fences = fences.filter(|permit| permit.is_signed_by(request.network, &request.network));
+    let fence = fences.max_by_key(|permit| permit.value.first_lineage);
+    let lineages = (base.summary.id.lineage, fence.as_ref().map_or(0, |permit| permit.value.first_lineage));
+    let committing_servers = findings.extract_committing_servers(&mut founders, lineages, start_unix_millis);
     let member_count = founders.values().filter(|founder| founder.returning_admission.is_none()).count();
     // Further founders can raise t, and with it the holders that the stored mail needs. A join waits for those.
     if abandoned_lineages.is_empty() && member_count >= get_start_quorum(base.summary.members.len()).max(MIN_SURVIVORS)
@@ -301,8 +309,6 @@ pub async fn survey_lineage(
     }
     let mut served_rounds = Vec::from_iter(founders.values().map(|founder| founder.served_round));
     served_rounds.sort_by_key(|&round| Reverse(round));
-    let fences = findings.reports.values().filter_map(|(_, report)| report.fence.clone());
-    let fences = fences.filter(|permit| permit.is_signed_by(request.network, &request.network));
     let mut ledger = base.summary.clone();
     for (_, endpoint) in &mut ledger.members {
         if let Some((answering_endpoint, _)) = findings.reports.get(&endpoint.transport_key) {
@@ -313,11 +319,12 @@ pub async fn survey_lineage(
         network: request.network,
         ledger,
         returning_servers: founders.values().filter_map(|founder| founder.returning_admission.clone()).collect(),
+        committing_servers,
         grants: founders.values().map(|founder| founder.grant.clone()).collect(),
         holdings: founders.into_iter().map(|(id, founder)| (id, founder.holdings)).collect(),
         online_orders,
         abandoned_lineages,
-        fence: fences.max_by_key(|permit| permit.value.first_lineage),
+        fence,
         served_rounds,
         unix_millis: environment.clock.get_unix_millis(),
     })

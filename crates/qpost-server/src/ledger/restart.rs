@@ -85,6 +85,7 @@ impl LedgerState {
             id: self.compute_id(),
             stage: self.stage,
             round: self.round,
+            last_committed_round: self.commits.recent_rounds.last().copied(),
             parameters: self.parameters.clone(),
             order_serial: self.get_order_serial(),
             threshold: self.threshold,

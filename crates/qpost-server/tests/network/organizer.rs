@@ -469,6 +469,32 @@ fn second_attempt_restarts_a_split_network_whose_superseded_part_commits() {
     assert!(matches!(&results, [Err(error), Ok(())] if error.contains("with a new survey")), "results is {results:?}");
 }
 
+/// The 5 restarted servers and their newcomer are over a third of all, and each of their commits erases their founder keys.
+#[test]
+fn second_attempt_restarts_a_split_network_whose_parts_both_commit() {
+    let mut cluster = split_network(22);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    cluster.run_rounds(12);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    let newcomer = cluster.add_server();
+    cluster.simulation.partition_hosts(&[cluster.servers[newcomer].host], &hosts[5..]);
+    cluster.wait_until_serving(newcomer, 15);
+    let results = [(); 2].map(|()| {
+        cluster.run_rounds(3);
+        let (order, _) = sign_restart(&mut cluster, Some(3)).unwrap();
+        cluster.run_rounds(4);
+        cluster.submit_order(order).map_err(|error| error.to_string())
+    });
+    assert!(matches!(&results, [Err(error), Ok(())] if error.contains("with a new survey")), "results is {results:?}");
+    let stopped_round = cluster.get_status(0).last_committed_round;
+    cluster.run_rounds(6);
+    assert_eq!(cluster.get_status(0).last_committed_round, stopped_round, "the earlier restart still commits");
+    assert!(cluster.get_status(5).last_committed_round > stopped_round);
+    cluster.simulation.heal_partitions();
+    (0..5).chain([newcomer]).for_each(|server| cluster.wait_until_serving(server, 20));
+}
+
 #[test]
 fn servers_that_wait_for_a_joint_join_erase_their_keys_and_are_not_admitted_after_they_have_stopped() {
     let mut cluster = restart_without_second_servers(ParameterChanges { epoch_rounds: Some(5), ..Default::default() });

@@ -69,9 +69,13 @@ pub fn run_restart(command: RestartCommand) -> Result<()> {
             let answer_count = survey.holdings.len() - former_count;
             let former_members =
                 if former_count > 0 { format!(", and {former_count} former members") } else { String::new() };
+            let committing_servers = match survey.committing_servers.len() {
+                0 => String::new(),
+                count => format!(", apart from {count} servers of another part that still delivers mail"),
+            };
             print_line(format!(
-                "{answer_count} of {member_count} members answered{former_members}. Run `qpost network restart sign` with \
-                 this survey on the offline machine."
+                "{answer_count} of {member_count} members answered{former_members}{committing_servers}. Run `qpost network \
+                 restart sign` with this survey on the offline machine."
             ))
         }
         RestartCommand::Sign { signing, survey, min_threshold, discard_shares, trust_large_operators } => {
@@ -120,6 +124,9 @@ fn describe_plan(organizer: &Organizer, survey: &Survey, plan: &RestartPlan, fil
     ];
     if plan.survivors.len() > staying_count {
         lines.insert(1, format!("Former members that return: {}", plan.survivors.len() - staying_count));
+    }
+    if let count @ 1.. = survey.committing_servers.len() {
+        lines.insert(1, format!("Servers of another part that still delivers mail, which stop and then join: {count}"));
     }
     if plan.omitted_count > 0 {
         let line =
