@@ -38,6 +38,6 @@ Writer 4 had the key of e152, which member 1 and the restored owner lacked. Memb
 | 376253 | The original removed writer 2 and added it again, which only member 4 read. 4 rejected a text of 2 and gave the notice of loss. The restored owner lacks that exclusion, so nobody can tell 2. | G1 allows a loss with a notice. The model missed an exclusion that an addition follows. It now takes each real rejection, but excuses one only if a confirmation follows the exclusion, and the owner lacks that. Any restore of the owner sufficed before. |
 | 374115 | A confirmation undid the removal of 1, the user made 1 read-only, and a late list repeated the removal. | The model took that change of role for a new addition. It now keeps the removal's cause, and so also goes on forbidding 1 the texts of each writer that has read it. |
 
-Each seed has a test of its own. Seed 371797 sent no text because its group had no possible writer from round 65 until its closing, which is no fault of the product.
+Each seed has a test of its own. The fixes change the run of 374115, so its correction was also run on the old rules, where it passes. It then found [S837](S837-change-of-role-adds-a-member.md). Seed 371797 sent no text because its group had no possible writer from round 65 until its closing, which is no fault of the product.
 
 **Review.** Another model found no leak or stop. It found [W833](W833-outdated-role.md), S832, a hold at a closing that the model excused too early, and the excuse of an exclusion that the owner knew. Those checks are corrected.

@@ -160,6 +160,8 @@ pub enum Rule {
     RepeatLossAfterReplies,
     /// A writer forgets no text while it searches for its own cells.
     KeepSearchedText,
+    /// Making a writer that has joined read-only adds no member.
+    DemoteOnlyMember,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.

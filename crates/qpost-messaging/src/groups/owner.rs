@@ -74,7 +74,7 @@ pub(super) enum QueuedChange {
     /// The client `id` has left after `epoch`, but the user has invited it again. The new membership is in the owner's snapshots, so that
     /// the reply cannot remove that client after a restore.
     Return { id: ClientId, epoch: u64 },
-    /// The original of this restored owner has made the client `id` read-only by `epoch`.
+    /// The original of this restored owner has made the client `id` read-only by `epoch`. That is `u64::MAX` for a request of the user.
     Demotion { id: ClientId, epoch: u64 },
     /// The owner has queued a text, whose audience has the earlier changes and no later addition.
     Text(MessageId),
@@ -410,7 +410,19 @@ impl Group {
                 _ => {}
             }
         }
-        let requests = Vec::from_iter(changes.iter().copied().map(QueuedChange::Request));
+        // A restored owner can learn later that this writer was removed.
+        let is_joined_writer = |id| {
+            old_members.iter().any(|member| member.id == id && member.is_writer)
+                && ownership.deliveries.get(&id).is_some_and(|known| known.has_joined)
+                && !changes.iter().any(|change| matches!(*change, Change::Remove(other) if other == id))
+                && is_rule_enabled!(DemoteOnlyMember)
+        };
+        let requests = Vec::from_iter(changes.iter().map(|&change| match change {
+            Change::Add { id, is_writer: false } if is_joined_writer(id) => {
+                QueuedChange::Demotion { id, epoch: u64::MAX }
+            }
+            _ => QueuedChange::Request(change),
+        }));
         let members = apply_changes(&old_members, &requests, u64::MAX);
         if members.len() > old_members.len().max(MAX_MEMBERS + 1) {
             return Err(ChangeError::TooManyMembers);

@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 10] = [
+    let mutations: [(Rule, fn()); 11] = [
+        (Rule::DemoteOnlyMember, change_to_read_only_on_a_restored_owner_adds_no_removed_member_again),
         (Rule::KeepSearchedText, writer_forgets_no_expired_text_until_its_search_has_finished),
         (Rule::ApplyNewestList, blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told),
         (Rule::ApplyNewestList, restored_owner_repeats_a_removal_in_the_reply_of_a_later_member),
@@ -1579,4 +1580,16 @@ fn list_of_an_earlier_restored_owner_cancels_no_change_to_read_only() {
         indices.into_iter().for_each(|index| deliver_reply(&mut members[index], second));
         assert!(!second.list_members()[2].is_writer, "W833: {indices:?}");
     }
+}
+
+#[test]
+fn change_to_read_only_on_a_restored_owner_adds_no_removed_member_again() {
+    let (mut original, mut member) = create_lagging_member(&mut Rng::seed_from_u64(74));
+    deliver_reply(&mut member, &mut original);
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(MEMBER), 3);
+    restored.handle_restore();
+    restored.request_changes(&[Change::Add { id: MEMBER, is_writer: false }], 0).unwrap();
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    assert_eq!(list_member_ids(&restored), [0, 2], "S837");
 }

@@ -1,0 +1,12 @@
+# S837: a change to read-only added a removed member again
+
+**Found** by the groups' model (seed 373676), once that no longer took such a change for an addition ([L826](L826-failing-seeds.md)). A restored owner still listed a writer that its original had removed, and the user made it read-only.
+The owner then read the removal, and gave that client the next key.
+
+**Cause.** The request was queued as an addition, although it invites nobody.
+
+**Fix.** It is queued as a change of role, which has no effect on a client that is not listed.
+
+**Tests.** `change_to_read_only_on_a_restored_owner_adds_no_removed_member_again` fails without `DemoteOnlyMember`, and the seed failed before.
+
+**Cost.** None.
