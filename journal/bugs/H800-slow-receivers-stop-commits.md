@@ -6,7 +6,10 @@ committed for at least 10 rounds in 7 of 10 runs, and in 1 of 3 on release 0.4.0
 **Cause.** The slow servers miss the `Ready` messages, fail with `BelowQuorum` at the end of the round, and enter the next round's attempt. They are t + 1, so
 the others left their running shuffle. One that outlasted its round thus never ended.
 
-**Fix.** In every pipeline, a server follows more than t others only once fewer than a quorum of its attempt's participants remain. Their departure then has the effect of their crash.
+**Fix.** A server follows more than t others only once fewer than a quorum of its attempt's participants remain. Their departure then has the effect of their crash.
+
+**Review.** Another model found the rule safe and bounded, but noted that Byzantine servers could keep honest ones in a poll attempt until its retry is too late. The retry of the polls thus keeps the earlier rule.
+No test has Byzantine servers that stay.
 
 **Test.** `three_slow_receivers_of_10_end_no_shuffle_of_the_other_seven`. The simulation has no separate downlink, so it charges 24 µs per received byte. The tester's case passed in 2 of 2 runs,
 in which the latest commit was at most 2 rounds old.

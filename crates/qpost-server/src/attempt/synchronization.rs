@@ -123,6 +123,10 @@ impl Attempt<'_> {
         // Servers that a manifest omits enter the retry without knowing whether this attempt has failed.
         let is_participant = |id| self.participants.get().is_none_or(|servers| servers.contains(id));
         let next = wait_for_peer_attempt(self.driver, self.id.get_successor(), is_participant).await;
+        // The retry of the polls has a deadline, beyond which Byzantine servers could keep the others in this attempt.
+        if self.driver.topic == Topic::Poll && next.round == self.id.round {
+            return next;
+        }
         self.wait_for_value(|state| {
             let remaining_count = self.find_ready_servers(state).iter().filter(|&id| is_participant(id)).count();
             (remaining_count < self.quorum).then_some(next)

@@ -70,16 +70,14 @@ impl OpenedFetches {
         self.fetches.get(&client).filter(|fetch| fetch.has_polls())
     }
 
-    /// Pairs each of `items` with the fetch of its client, once for each gateway. All first gateways precede the second ones:
-    /// late replies make every client add one, and on a full link its copies would displace the replies to other clients.
-    pub fn attach_fetches<T: Clone>(&self, items: impl Iterator<Item = (ClientId, T)>) -> Vec<(&OpenedFetch, T)> {
+    /// Pairs each of `items` with the fetch of its client. Returns the pairs of the first gateways, and those of the second ones.
+    pub fn attach_fetches<T: Clone>(&self, items: impl Iterator<Item = (ClientId, T)>) -> [Vec<(&OpenedFetch, T)>; 2] {
         let (mut first_items, mut second_items) = (Vec::new(), Vec::new());
         for (client, item) in items {
             second_items.extend(self.duplicates.get(&client).map(|fetch| (fetch, item.clone())));
             first_items.extend(self.fetches.get(&client).map(|fetch| (fetch, item)));
         }
-        first_items.append(&mut second_items);
-        first_items
+        [first_items, second_items]
     }
 }
 

@@ -43,7 +43,7 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
             let share = mailboxes.shares.compute_reply_share(client, sum_set);
             (client, (mailboxes.confirmations.build_confirmation(client), share))
         });
-        let shares = opened.attach_fetches(shares).into_iter();
+        let shares = opened.attach_fetches(shares).into_iter().flatten();
         let shares = shares.map(|(fetch, (confirmation, share))| (fetch, Some(confirmation), Some(share)));
         send_reply_shares(polls, opened.round, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);
     }

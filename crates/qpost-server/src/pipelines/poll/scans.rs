@@ -50,6 +50,9 @@ pub struct Scan {
     pub rank: SenderRank,
 }
 
+/// A fetch through one gateway, and this server's share of its reply if it has one.
+type PollShare<'a> = (&'a OpenedFetch, Option<Vec<Fp>>);
+
 /// Returns 0 for a short window, and at most 4.
 fn get_tier(fetch: &PlannedFetch) -> u32 {
     let ratio = fetch.header.window.count_lagging_entries(&fetch.scheme.levels) / fetch.scheme.get_max_short_entries();
@@ -68,39 +71,81 @@ pub fn record_answered_round(polls: &Polls, round: Round) {
 /// Sends the gateways of `clients` that this server has no share for them.
 fn defer_fetches(polls: &Polls, scan: &Scan, clients: impl Iterator<Item = ClientId>) {
     let fetches = scan.opened.attach_fetches(clients.map(|client| (client, None)));
-    send_poll_shares(polls, scan, fetches.into_iter());
+    send_poll_shares(polls, scan, fetches.into_iter().flatten());
 }
 
 /// Returns the bytes for each gateway.
 fn send_poll_shares<'a>(
     polls: &Polls,
     scan: &Scan,
-    shares: impl Iterator<Item = (&'a OpenedFetch, Option<Vec<Fp>>)>,
+    shares: impl Iterator<Item = PollShare<'a>>,
 ) -> Vec<(ServerId, usize)> {
     let shares = shares.map(|(fetch, share)| (fetch, None, share));
     send_reply_shares(polls, scan.opened.round, ReplyKind::Polls(scan.format), Some(&scan.rank), shares)
 }
 
-/// Sends `shares` in their order, as fast as the link takes them, and defers those that are left at `end_time` of the round after the next.
-async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Option<Vec<Fp>>)>, end_time: f64) {
-    let (context, round) = (&polls.context, scan.opened.round);
-    let mut shares = scan.opened.attach_fetches(shares.into_iter()).into_iter().peekable();
-    let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
-    let max_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
-    // Half of the members exceed the Byzantine ones together with those that may be slow.
-    let mut window = ReplyWindow::new(max_bytes, context.get_view().state.members.len() / 2);
-    loop {
-        let mut burst_bytes = 0;
-        let burst = std::iter::from_fn(|| {
-            let (fetch, share) = shares.next_if(|_| burst_bytes < max_bytes)?;
-            burst_bytes += share.as_deref().map_or(0, size_of_val);
-            Some((fetch, share))
-        });
-        let sent = send_poll_shares(polls, scan, burst);
-        sent.into_iter().for_each(|(gateway, byte_count)| window.record_reply(gateway, byte_count));
-        if shares.peek().is_none() {
-            return;
+/// Sends the replies of one tier in their order, as fast as the link takes them, and defers those that are left at `end_time`.
+///
+/// Late replies make every client add a second gateway. Its copies come last, so that they displace no reply to another client.
+struct PacedSender<'a> {
+    polls: &'a Polls,
+    scan: &'a Arc<Scan>,
+    /// A fraction of the round after the next.
+    end_time: f64,
+    max_burst_bytes: usize,
+    window: ReplyWindow,
+    second_shares: Vec<PollShare<'a>>,
+}
+
+impl<'a> PacedSender<'a> {
+    fn new(polls: &'a Polls, scan: &'a Arc<Scan>, end_time: f64) -> Self {
+        let context = &polls.context;
+        let round_bytes = context.link_bytes_per_second as f64 * context.parameters.get_round_duration().as_secs_f64();
+        let max_burst_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
+        // Half of the members exceed the Byzantine ones together with those that may be slow.
+        let window = ReplyWindow::new(max_burst_bytes, context.get_view().state.members.len() / 2);
+        Self { polls, scan, end_time, max_burst_bytes, window, second_shares: Vec::new() }
+    }
+
+    /// Sends `shares` to the first gateways, and keeps their copies for [`Self::send_second_shares`].
+    async fn send_first_shares(&mut self, shares: impl Iterator<Item = (ClientId, Option<Vec<Fp>>)>) {
+        let [first_shares, mut second_shares] = self.scan.opened.attach_fetches(shares);
+        self.second_shares.append(&mut second_shares);
+        if let deferred_count @ 1.. = self.send_shares(first_shares).await {
+            let round = self.scan.opened.round;
+            tracing::warn!(round, "deferring {deferred_count} fetches: the link is too slow");
+            self.polls.scan_capacity.lock().full_link_round = Some(round);
         }
+    }
+
+    async fn send_second_shares(mut self) {
+        let shares = std::mem::take(&mut self.second_shares);
+        self.send_shares(shares).await;
+    }
+
+    /// Returns how many of `shares` it has deferred.
+    async fn send_shares(&mut self, shares: Vec<PollShare<'a>>) -> usize {
+        let mut shares = shares.into_iter().peekable();
+        while shares.peek().is_some() && self.wait_for_space().await {
+            let mut burst_bytes = 0;
+            let burst = std::iter::from_fn(|| {
+                let (fetch, share) = shares.next_if(|_| burst_bytes < self.max_burst_bytes)?;
+                burst_bytes += share.as_deref().map_or(0, size_of_val);
+                Some((fetch, share))
+            });
+            let sent = send_poll_shares(self.polls, self.scan, burst);
+            sent.into_iter().for_each(|(gateway, byte_count)| self.window.record_reply(gateway, byte_count));
+        }
+        let fetches = Vec::from_iter(shares.map(|(fetch, _)| fetch));
+        let clients = Vec::from_iter(fetches.iter().map(|fetch| fetch.get_client()));
+        self.polls.record_overload(self.scan.opened.round, &clients);
+        send_poll_shares(self.polls, self.scan, fetches.into_iter().map(|fetch| (fetch, None)));
+        clients.len()
+    }
+
+    /// Waits until a further burst may be queued. Returns false if `end_time` comes first.
+    async fn wait_for_space(&mut self) -> bool {
+        let context = &self.polls.context;
         let (mut sample, busy_rate) =
             (TrafficSample::new(&context.traffic), BUSY_UTILIZATION * context.link_bytes_per_second as f64);
         let count_queued_bytes = |gateway| match context.mesh.get_priority_bytes(gateway, Topic::Reply.get_priority()) {
@@ -110,21 +155,16 @@ async fn send_paced_shares(polls: &Polls, scan: &Scan, shares: Vec<(ClientId, Op
         let is_link_busy = || sample.has_exceeded_rate(&context.traffic, busy_rate);
         tokio::select! {
             biased;
-            () = window.wait_for_space(&context.timeouts, count_queued_bytes, is_link_busy) => {}
-            () = context.sleep_until_round_time(round + REPLY_ROUNDS, end_time) => break,
+            () = self.window.wait_for_space(&context.timeouts, count_queued_bytes, is_link_busy) => true,
+            () = context.sleep_until_round_time(self.scan.opened.round + REPLY_ROUNDS, self.end_time) => false,
         }
     }
-    let fetches = Vec::from_iter(shares.map(|(fetch, _)| fetch));
-    let clients = Vec::from_iter(fetches.iter().map(|fetch| fetch.get_client()));
-    tracing::warn!(round, "deferring {} fetches: the link is too slow", clients.len());
-    polls.record_overload(round, &clients);
-    polls.scan_capacity.lock().full_link_round = Some(round);
-    send_poll_shares(polls, scan, fetches.into_iter().map(|fetch| (fetch, None)));
 }
 
-/// Scans the windows of `clients`, which are all in `tier`, and sends the shares. It ends at `end_time` of the round after the
-/// next, and returns whether it has finished.
-async fn answer_slice(polls: &Polls, scan: &Arc<Scan>, (tier, clients): (u32, &[ClientId]), end_time: f64) -> bool {
+/// Scans the windows of `clients`, which are all in `tier`, and passes the shares to `sender`. It ends at `end_time` of the round
+/// after the next, and returns whether it has finished.
+async fn answer_slice(sender: &mut PacedSender<'_>, (tier, clients): (u32, &[ClientId]), end_time: f64) -> bool {
+    let PacedSender { polls, scan, .. } = *sender;
     let (reader, read_duration) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
     let (round, start, included) = (scan.opened.round, Instant::now(), ClientSet::from_iter(clients.iter().copied()));
     let (shared, scanned, environment) = (scan.clone(), included, &polls.context.environment);
@@ -164,9 +204,7 @@ async fn answer_slice(polls: &Polls, scan: &Arc<Scan>, (tier, clients): (u32, &[
         record_answered_round(polls, round);
     }
     let mut replies = BTreeMap::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client).zip(replies));
-    let shares = clients.iter().filter_map(|client| replies.remove_entry(client)).collect();
-    let send_end_time = if tier == 0 { SHORT_SCAN_END_TIME } else { end_time };
-    send_paced_shares(polls, scan, shares, send_end_time).await;
+    sender.send_first_shares(clients.iter().filter_map(|client| replies.remove_entry(client))).await;
     let millis_after_deadline = polls.context.get_millis_after_deadline(round);
     tracing::debug!(round, tier, fetch_count = clients.len(), millis_after_deadline, "polls answered");
     true
@@ -194,6 +232,7 @@ pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
     }
     let max_count = polls.scan_capacity.lock().update_link_limit(clients.len(), has_backlog);
     let end_millis = context.parameters.get_round_time(round + REPLY_ROUNDS, SHORT_SCAN_END_TIME);
+    let mut sender = PacedSender::new(polls, &scan, SHORT_SCAN_END_TIME);
     loop {
         let remaining = Duration::from_millis(end_millis.saturating_sub(context.environment.clock.get_unix_millis()));
         let length =
@@ -203,7 +242,7 @@ pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
         }
         let (slice, rest) = clients[answered_count..].split_at(length);
         polls.record_overload(round, rest);
-        if !answer_slice(polls, &scan, (0, slice), 1.0).await {
+        if !answer_slice(&mut sender, (0, slice), 1.0).await {
             return;
         }
         answered_count += length;
@@ -213,7 +252,8 @@ pub async fn answer_short_windows(polls: &Polls, scan: Scan) {
         tracing::warn!(round, has_backlog, "deferring {deferred_count} fetches: the processor or the link is too slow");
         defer_fetches(polls, &scan, clients[answered_count..].iter().copied());
     }
-    polls.next_long_scan.send_replace(Some(scan));
+    polls.next_long_scan.send_replace(Some(scan.clone()));
+    sender.send_second_shares().await;
 }
 
 /// Answers the long windows of one round at a time. The scan of a second attempt replaces that of the first.
@@ -226,10 +266,16 @@ pub async fn run_long_scans(polls: &Polls) -> Infallible {
             |next: &Option<Arc<Scan>>| next.as_ref().is_some_and(|next| next.opened.round == scan.opened.round);
         for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
             let clients = list_tier_clients(&scan, tier);
+            let answer_tier = async {
+                let mut sender = PacedSender::new(polls, &scan, LONG_SCAN_END_TIME);
+                let is_finished = answer_slice(&mut sender, (tier, &clients), LONG_SCAN_END_TIME).await;
+                sender.send_second_shares().await;
+                is_finished
+            };
             tokio::select! {
                 biased;
                 _ = next_scan.wait_for(is_replacement) => break,
-                is_finished = answer_slice(polls, &scan, (tier, &clients), LONG_SCAN_END_TIME) => if !is_finished { break },
+                is_finished = answer_tier => if !is_finished { break },
             }
         }
     }
