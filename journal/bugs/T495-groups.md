@@ -73,6 +73,13 @@ Reviewing models found these looser than their reasons. The seeds 371000 to 3729
 | Held texts were compared only after a search | The helper fails if a text from after the round of its exclusion needs the search. `text_from_after_the_round_of_an_exclusion_is_held_without_a_search` has no search. | A text of that very round can precede the exclusion ([W712](W712-removal-in-the-round-of-a-text.md)). |
 | The test of W305 gave the newcomer a synthetic omission | It reads the writer's cell in both cases again. | |
 
+Two of the seeds 380000 to 384999 showed further errors of the expectations. Both concern a member that a restored owner removes, and tells.
+
+| seed | accepted |
+|---|---|
+| 380729 | A restore of the owner loses a repeated invitation, as before, also if the member's own restore has erased its departure from that very membership. |
+| 382978 | A member whose second addition no client has read is removed by its own list. [L531](L531-restored-owner-undoes-a-removal.md) shows that no owner can tell that run from one without the addition. |
+
 ## Other tests
 
 | change | verdict |

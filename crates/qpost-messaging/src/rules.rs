@@ -162,6 +162,8 @@ pub enum Rule {
     KeepSearchedText,
     /// Making a writer that has joined read-only adds no member.
     DemoteOnlyMember,
+    /// The first text to a newcomer names its predecessor without the time.
+    MaskPredecessor,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.

@@ -300,7 +300,7 @@ impl Group {
             let ranges = audiences.ranges.iter().rev().filter(|range| self.find_omitted_epoch(range).is_some());
             let omissions = ranges.map(|range| Omission { epoch: range.epoch, unix_millis: range.last_unix_millis });
             let (key, omissions) = (self.find_key(u64::MAX, round)?.1.clone(), omissions.take(MAX_EPOCHS).collect());
-            return Some(WritePermit { key, start: EpochStart::UNKNOWN, omissions, last_id });
+            return Some(WritePermit { key, start: EpochStart::UNKNOWN, omissions, last_id, has_newcomer: false });
         }
         let get_key_and_start = |text: &GroupText| {
             let number = self.find_key(audiences.get_audience(text), round).map(|(number, _)| number);
@@ -330,7 +330,10 @@ impl Group {
         });
         // The floor cell goes first, because the user can leave once the text is delivered.
         let is_notified = self.writer.audiences.ranges.iter().all(|range| self.find_unnotified_epoch(range).is_none());
-        is_notified.then_some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id })
+        let is_newcomer =
+            |member: &Member| start.previous_epoch < Some(member.first_epoch) && member.first_epoch <= number;
+        let has_newcomer = start.previous_epoch.is_some() && self.members.iter().any(is_newcomer);
+        is_notified.then_some(WritePermit { key, start, omissions: Vec::new(), last_id: last_text.id, has_newcomer })
     }
 
     /// Lets an owner tell the newcomers of the `latest_text` in the cell of submission `id`, because its writer may be excluded before it

@@ -6,10 +6,10 @@ use qpost_protocol::{ClientSet, Round};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audiences;
-use super::cell::{EpochStart, Omission};
+use super::cell::{CellContent, EpochStart, Omission};
 use super::cell_search::{CellSearch, Refetch};
 use super::{DropboxSize, Group, GroupEpoch, Membership};
-use crate::messages::{MessageId, Outgoing};
+use crate::messages::{MessageId, Outgoing, Payload};
 use crate::rules::is_rule_enabled;
 
 /// The most rounds from the fetch of a writer's latest mailbox reply to its cell.
@@ -69,6 +69,18 @@ pub struct WritePermit {
     pub omissions: Vec<Omission>,
     /// The last message that may leave.
     pub last_id: MessageId,
+    /// Whether a reader of the key was added after the message before `start`.
+    pub(super) has_newcomer: bool,
+}
+
+impl WritePermit {
+    /// Returns the content of the cell with `payload`.
+    pub fn create_content(&self, mut payload: Payload) -> CellContent {
+        if self.has_newcomer && is_rule_enabled!(MaskPredecessor) {
+            payload.mask_predecessor(self.start.sequence);
+        }
+        CellContent { start: self.start, payload, omissions: self.omissions.clone() }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

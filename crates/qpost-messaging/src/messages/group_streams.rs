@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use qpost_protocol::{Round, SubmissionId};
 
+use super::payload::Header;
 use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
 use super::unconfirmed::{HeaderState, UnconfirmedMessage};
@@ -234,6 +235,14 @@ impl Outgoing {
 }
 
 impl Payload {
+    /// Removes the time from the identifier of the predecessor in the header with `sequence`. That message must be below the floor.
+    pub(crate) fn mask_predecessor(&mut self, sequence: u64) {
+        let headers = self.parts.iter_mut().filter_map(|part| part.header.as_mut());
+        for header in headers.filter(|header| header.sequence == sequence) {
+            header.previous_id = header.previous_id.map(MessageId::mask_time);
+        }
+    }
+
     /// Iterates over the chunk of each part, with its set, its index and the number of chunks in that set.
     pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkSet, u16, u16, &[u8])> {
         let parts = self.parts.iter();
@@ -246,7 +255,33 @@ impl Payload {
     }
 }
 
+/// Returns whether `header` names the message `id`, whose successor has `next_sequence`, after [`Payload::mask_predecessor`].
+fn is_masked_predecessor(header: &Header, id: MessageId, next_sequence: u64) -> bool {
+    header.sequence == next_sequence && header.previous_id == Some(id.mask_time())
+}
+
 impl Incoming {
+    /// Gives each complete message whose predecessor is masked the identifier of that, once it is complete or the latest shown one. If a
+    /// restore or a cancellation has forked the chain after it, the message only waits for the earlier rows.
+    fn unmask_predecessors(&mut self) {
+        let is_masked = |id: MessageId| id == id.mask_time() && id != EARLIER_MEMBERSHIP_ID;
+        let masked = self.complete.iter().filter(|(_, message)| message.header.missing_id.is_some_and(is_masked));
+        for id in Vec::from_iter(masked.map(|(&id, _)| id)) {
+            let header = &self.complete[&id].header.header;
+            let latest_id = self.position.latest.map(|(id, _)| id);
+            let shown_id = latest_id.filter(|&id| is_masked_predecessor(header, id, self.position.next_sequence));
+            let mut earlier = self.complete.range(..id).rev();
+            let complete_id = earlier
+                .find(|&(&id, other)| is_masked_predecessor(header, id, other.header.header.sequence.saturating_add(1)))
+                .map(|(&id, _)| id);
+            let fork_id = (header.sequence < self.position.next_sequence).then_some(EARLIER_MEMBERSHIP_ID);
+            if let Some((previous_id, message)) = shown_id.or(complete_id).or(fork_id).zip(self.complete.get_mut(&id)) {
+                message.header.header.previous_id = Some(previous_id);
+                message.header.missing_id = Some(previous_id).filter(|_| shown_id.is_none());
+            }
+        }
+    }
+
     /// Records the parts of a group's cell. No message before `first_sequence` is missing, but its successor waits for
     /// [`Self::pass_earlier_membership`]. `find_entry` reads the history.
     pub fn handle_group_payload<E>(
@@ -262,6 +297,10 @@ impl Incoming {
                 history.extend(find_entry(id)?.map(|entry| (id, entry)));
             }
             let Some(header) = &mut part.header else { continue };
+            if let Some(id) = latest_id.filter(|id| is_masked_predecessor(header, *id, self.position.next_sequence)) {
+                header.previous_id = Some(id);
+                history.extend(find_entry(id)?.map(|entry| (id, entry)));
+            }
             let is_cancelled = |id| header.cancelled_ids.iter().any(|range| range.contains_id(id));
             // A message that replaces a shown one has the same predecessor, whose absence that one has reported.
             if header.previous_id < latest_id && latest_id.is_some_and(is_cancelled) {
@@ -281,6 +320,7 @@ impl Incoming {
     /// Lets the first message of a membership be shown without a gap, unless `watermark` has an earlier unread row before `end_row`,
     /// which can have a message to the previous membership. It precedes each [`Self::poll_group_messages`].
     pub fn pass_earlier_membership(&mut self, watermark: Option<Watermark>, end_row: u64) {
+        self.unmask_predecessors();
         let pending_row = watermark.and_then(|watermark| watermark.lowest_pending_row).filter(|&row| row < end_row);
         for message in
             self.complete.values_mut().filter(|message| pending_row.is_none_or(|row| row > message.arrival.row))

@@ -18,6 +18,12 @@ impl MessageId {
         Self(((self.0 >> 32) + 1).max(seconds) << 32 | u64::from(run_tag))
     }
 
+    /// Returns a value that tells this identifier from those of its neighbors and of other runs, but has only the remainder of its time.
+    pub(super) fn mask_time(self) -> Self {
+        const TIME_MODULUS: u64 = 251;
+        Self(((self.0 >> 32) % TIME_MODULUS) << 32 | u64::from(self.get_run_tag()))
+    }
+
     pub(super) fn get_run_tag(self) -> u32 {
         self.0 as u32
     }

@@ -96,7 +96,7 @@ impl Transaction<'_> {
                 if is_floor_cell { BTreeMap::new() } else { records.load_next_messages(peer, permit.last_id)? };
             let payload = peer.conversation.outgoing.poll_group_payload(submission, &sealed_messages);
             let submitted = SubmittedPayload { peer: id, part_keys: payload.list_part_keys(), is_request: false };
-            Ok((CellContent { start: permit.start, payload, omissions: permit.omissions.clone() }, submitted))
+            Ok((permit.create_content(payload), submitted))
         })
     }
 

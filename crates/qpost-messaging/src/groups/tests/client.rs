@@ -225,13 +225,14 @@ impl Client {
                 Cell::Notice { recipient: OWNER, bytes: group.poll_reply(id).into_bytes() }
             }
             (_, permit) => {
-                let WritePermit { key, start, omissions, last_id } = permit?;
+                let permit = permit?;
+                let WritePermit { key, last_id, .. } = &permit;
                 let allowed =
                     self.sealed_messages.range(..=last_id).map(|(&id, sealed)| (id, sealed.clone())).collect();
-                let content = CellContent { start, omissions, payload: outgoing.poll_group_payload(id, &allowed) };
+                let content = permit.create_content(outgoing.poll_group_payload(id, &allowed));
                 let has_part = |id: MessageId| content.payload.list_part_keys().iter().any(|key| key.0 == id.0);
                 let texts = self.outbox.iter().filter(|(_, (id, _))| has_part(*id)).map(|(&index, _)| index).collect();
-                let body = seal_cell(&key, &get_link_secret(self.id), id, &content, rng);
+                let body = seal_cell(key, &get_link_secret(self.id), id, &content, rng);
                 Cell::Group { body, key: *key.expose_bytes(), texts }
             }
         };

@@ -162,7 +162,8 @@ struct Model {
     backup_texts: BTreeSet<usize>,
     /// The round and the client of each departure.
     departures: Vec<(Round, ClientId)>,
-    /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round.
+    /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round, or whose
+    /// latest addition no client has read.
     silent_ids: BTreeSet<ClientId>,
     /// The number of each epoch that a restored owner has started by a confirmation.
     confirmed_epochs: BTreeSet<u64>,
@@ -369,6 +370,16 @@ impl Model {
         }
     }
 
+    /// Returns whether the client `id` has left its present membership, and has since been restored from before that.
+    fn has_forgotten_departure(&self, id: ClientId) -> bool {
+        let member = self.clients[id.0 as usize].group.as_ref().and_then(Group::find_own_member);
+        member.zip(self.restore_rounds.get(&id)).is_some_and(|(member, &restore_round)| {
+            self.departures
+                .iter()
+                .any(|&(round, other)| other == id && (member.first_epoch..=restore_round).contains(&round))
+        })
+    }
+
     fn restore_client(&mut self, id: ClientId) {
         let Some(backup) = &self.backups[id.0 as usize] else { return };
         self.clients[id.0 as usize] = backup.restore_backup(&mut self.rng);
@@ -396,6 +407,7 @@ impl Model {
                 .as_ref()
                 .is_some_and(|group| group.has_returned || group.membership == Membership::Left)
                 || (self.has_confirmed && self.departed_ids.contains(&other))
+                || self.has_forgotten_departure(other)
             {
                 self.record_removal(other, "the restore loses the invitation of");
             } else if other != OWNER && self.removed_ids.contains(&OWNER) {
@@ -614,7 +626,14 @@ impl Model {
                     .range(member.first_epoch..)
                     .any(|(_, (members, _))| members.iter().all(|other| other.id != member.id))
             };
-            let members = owner.members.iter().filter(|member| !owner.has_joined(member.id));
+            // The snapshots of its latest addition can have expired unread.
+            let is_addition_unread = |id: ClientId| {
+                let first_round = self.addition_rounds.get(&id).copied().unwrap_or(0);
+                let mut lists = self.clients.iter().flat_map(|client| client.lists.range(first_round..));
+                lists.all(|(number, ids)| *number >= owner.confirmed_epoch || !ids.contains(&id))
+            };
+            let members =
+                owner.members.iter().filter(|member| !owner.has_joined(member.id) || is_addition_unread(member.id));
             self.silent_ids = members.filter(was_removed).map(|member| member.id).collect();
         }
         let is_complete = owner.count_pending_notices()[1] == 0;
@@ -955,7 +974,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
         70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
         205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885, 331834, 332010, 336361,
-        342300, 343822, 349537, 350845, 351968, 355304, 356405, 373676,
+        342300, 343822, 349537, 350845, 351968, 355304, 356405, 373676, 380729, 382978,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);

@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 11] = [
+    let mutations: [(Rule, fn()); 12] = [
+        (Rule::MaskPredecessor, newcomer_learns_no_time_from_the_identifier_of_an_earlier_text),
         (Rule::DemoteOnlyMember, change_to_read_only_on_a_restored_owner_adds_no_removed_member_again),
         (Rule::KeepSearchedText, writer_forgets_no_expired_text_until_its_search_has_finished),
         (Rule::ApplyNewestList, blocked_writer_that_a_restored_owner_knows_only_from_its_reply_is_told),
@@ -1090,23 +1091,80 @@ fn restored_owner_tells_a_writer_that_its_backup_blocks_and_its_original_has_add
     }
 }
 
-/// Client 3 is added in round 4, and reads the second text.
+/// Queues a text of `owner` in `round`, and returns the content of its cell.
+fn send_content(owner: &mut Group, conversation: &mut Conversation, round: Round) -> CellContent {
+    let (id, submission) = (conversation.outgoing.allocate_id(round * 60_000, 7), SubmissionId { round, ..SUBMISSION });
+    owner.record_audience(id, round * 60_000);
+    let sealed = seal_text(owner, id, "text", &mut Rng::seed_from_u64(round));
+    conversation.outgoing.handle_new_message(id, round, round * 60_000, &sealed);
+    let permit = poll_permit(owner, conversation, round).unwrap();
+    let content = permit.create_content(conversation.outgoing.poll_group_payload(submission, &[(id, sealed)].into()));
+    conversation.handle_outcome(submission, CellOutcome::Delivered { row_count: 10 * round + 1 });
+    conversation.outgoing.poll_transitions();
+    content
+}
+
+/// Returns an owner that has sent a text in round 30, and has added client 3 in round 40, with its messages and that text.
+fn add_member_after_text() -> (Group, Conversation, CellContent) {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(56));
+    let mut conversation = Conversation::default();
+    deliver_snapshots(&mut owner);
+    let content = send_content(&mut owner, &mut conversation, 30);
+    apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 40);
+    deliver_snapshots(&mut owner);
+    (owner, conversation, content)
+}
+
+/// Returns whether `content` has an identifier with the time of round 30.
+fn has_earlier_time(content: &CellContent) -> bool {
+    qpost_protocol::codec::encode(content).windows(4).any(|bytes| bytes == 1800_u32.to_le_bytes())
+}
+
+#[test]
+fn newcomer_learns_no_time_from_the_identifier_of_an_earlier_text() {
+    let (mut owner, mut conversation, first) = add_member_after_text();
+    assert!(has_earlier_time(&first) && !has_earlier_time(&send_content(&mut owner, &mut conversation, 50)), "S609");
+}
+
+/// A restart has lost the cell of the earlier text, which the user has deleted.
 #[test]
 #[should_panic(expected = "S609")]
-fn newcomer_learns_no_time_from_the_identifier_of_an_earlier_text() {
-    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(56));
-    let (mut outgoing, rng) = (Outgoing::default(), &mut Rng::seed_from_u64(0));
-    let [_, payload] = [3, 5].map(|round| {
-        if round == 5 {
-            apply_change(&mut owner, Change::Add { id: ClientId(3), is_writer: true }, 4);
+fn newcomer_learns_no_time_from_the_floor_after_a_deleted_text() {
+    let (mut owner, mut conversation, _) = add_member_after_text();
+    conversation.outgoing.handle_deletion(|_| true);
+    conversation.outgoing.handle_rollback(0);
+    let permit = poll_permit(&mut owner, &conversation, 50).unwrap();
+    let payload = conversation.outgoing.poll_group_payload(SUBMISSION, &BTreeMap::new());
+    assert!(!has_earlier_time(&permit.create_content(payload)), "S609");
+}
+
+/// The second text follows an addition. The third one is from a copy that was restored from before the second.
+#[test]
+fn member_shows_a_text_with_a_masked_predecessor_in_order_and_with_a_gap_only_if_that_is_missing() {
+    let (mut owner, mut conversation, first) = add_member_after_text();
+    let (mut restored, mut backup) = (owner.clone(), conversation.clone());
+    let contents =
+        [first, send_content(&mut owner, &mut conversation, 50), send_content(&mut restored, &mut backup, 60)];
+    let cases =
+        [(&[0, 1, 2][..], &[(30, 0), (50, 0), (60, 0)][..]), (&[1, 0], &[(30, 0), (50, 0)]), (&[1], &[(50, 1)])];
+    for (indices, expected) in cases {
+        let (mut incoming, mut shown) = (Incoming::default(), Vec::<(Round, u64)>::new());
+        let mut history = crate::messages::History::new();
+        for (position, &index) in indices.iter().enumerate() {
+            let payload = contents[index].payload.clone();
+            let arrival = Arrival { round: 70, row: payload.round };
+            incoming.handle_group_payload(payload, None, arrival, |id| Ok::<_, ()>(history.get(&id).copied())).unwrap();
+            let lowest_pending_row = indices[position + 1..].iter().map(|&index| contents[index].payload.round).min();
+            let watermark =
+                Watermark { round: 70, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+            incoming.pass_earlier_membership(Some(watermark), 0);
+            for message in incoming.poll_group_messages(Some(watermark)).0 {
+                history.insert(message.chunks.id, crate::messages::HistoryEntry::Shown);
+                shown.push((message.submission_round, message.missing_count));
+            }
         }
-        let id = outgoing.allocate_id(round * 60_000, 0);
-        let sealed = seal_text(&owner, id, "text", rng);
-        outgoing.handle_new_message(id, round, round * 60_000, &sealed);
-        outgoing.poll_group_payload(SubmissionId { round, ..SUBMISSION }, &[(id, sealed)].into())
-    });
-    let time_bytes = (180_u64 << 32).to_le_bytes();
-    assert!(!qpost_protocol::codec::encode(&payload).windows(8).any(|bytes| bytes == time_bytes), "S609");
+        assert_eq!(shown, expected, "{indices:?}");
+    }
 }
 
 /// Returns an owner from release 0.4.0, and member 1, whose list without a tag omits client 2.
