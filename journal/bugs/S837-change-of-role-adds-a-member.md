@@ -5,8 +5,9 @@ The owner then read the removal, and gave that client the next key.
 
 **Cause.** The request was queued as an addition, although it invites nobody.
 
-**Fix.** It is queued as a change of role, which has no effect on a client that is not listed.
+**Fix.** It is queued as a change of role, which has no effect on a client that is not listed. A reviewing model found that it still repeated the invitation of a writer without a reply, as all are after a confirmation. It never does now,
+as the manual already stated, and the model follows that.
 
-**Tests.** `change_to_read_only_on_a_restored_owner_adds_no_removed_member_again` fails without `DemoteOnlyMember`, and the seed failed before.
+**Tests.** `change_to_read_only_on_a_restored_owner_adds_no_removed_member_again` and `change_to_read_only_before_the_replies_undoes_no_removal` fail without `DemoteOnlyMember`, and the seed failed before.
 
 **Cost.** None.

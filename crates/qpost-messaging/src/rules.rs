@@ -160,7 +160,7 @@ pub enum Rule {
     RepeatLossAfterReplies,
     /// A writer forgets no text while it searches for its own cells.
     KeepSearchedText,
-    /// Making a writer that has joined read-only adds no member.
+    /// Making a writer read-only adds no member.
     DemoteOnlyMember,
     /// The first text to a newcomer names its predecessor without the time.
     MaskPredecessor,

@@ -393,7 +393,7 @@ impl Group {
 
     /// Records all of `changes` for the next epoch, or none. The user has requested them at `unix_millis`.
     ///
-    /// The addition of a member repeats its invitation, because it may have left or declined. Making one that has joined
+    /// The addition of a member repeats its invitation, because it may have left or declined. Making a writer
     /// read-only does not, so that it undoes no departure.
     pub fn request_changes(&mut self, changes: &[Change], unix_millis: u64) -> Result<(), ChangeError> {
         let (old_members, own_id) = (self.list_members(), self.own_id);
@@ -410,17 +410,17 @@ impl Group {
                 _ => {}
             }
         }
-        // A restored owner can learn later that this writer was removed.
-        let is_joined_writer = |id| {
-            old_members.iter().any(|member| member.id == id && member.is_writer)
-                && ownership.deliveries.get(&id).is_some_and(|known| known.has_joined)
+        // A restored owner can learn later that this writer was removed, or that a list has made it read-only by mistake.
+        let is_writer = |members: &[Member], id| members.iter().any(|member| member.id == id && member.is_writer);
+        let is_demotion = |id| {
+            let is_reported = |change: &QueuedChange| matches!(*change, QueuedChange::Demotion { id: other, epoch } if other == id && epoch < u64::MAX);
+            old_members.iter().any(|member| member.id == id)
+                && (is_writer(&old_members, id) || ownership.changes.iter().any(is_reported))
                 && !changes.iter().any(|change| matches!(*change, Change::Remove(other) if other == id))
                 && is_rule_enabled!(DemoteOnlyMember)
         };
         let requests = Vec::from_iter(changes.iter().map(|&change| match change {
-            Change::Add { id, is_writer: false } if is_joined_writer(id) => {
-                QueuedChange::Demotion { id, epoch: u64::MAX }
-            }
+            Change::Add { id, is_writer: false } if is_demotion(id) => QueuedChange::Demotion { id, epoch: u64::MAX },
             _ => QueuedChange::Request(change),
         }));
         let members = apply_changes(&old_members, &requests, u64::MAX);
@@ -430,20 +430,21 @@ impl Group {
         if count_writers(&members) > count_writers(&old_members).max(MAX_WRITERS + 1) {
             return Err(ChangeError::TooManyWriters);
         }
-        ownership.changes.extend(requests.into_iter().filter(|_| members != old_members));
+        let has_demotion = requests.iter().any(|request| matches!(request, QueuedChange::Demotion { .. }));
+        ownership.changes.extend(requests.iter().filter(|_| members != old_members || has_demotion));
         let removed = old_members.iter().filter(|old| members.iter().all(|member| member.id != old.id));
         removed.for_each(|member| ownership.reports.reject_sender(member.id));
-        let is_added =
-            |id| changes.iter().any(|change| matches!(*change, Change::Add { id: other, .. } if other == id));
-        for member @ &Member { id, first_epoch, .. } in
+        let is_added = |id| {
+            requests
+                .iter()
+                .any(|change| matches!(*change, QueuedChange::Request(Change::Add { id: other, .. }) if other == id))
+        };
+        for &Member { id, first_epoch, .. } in
             members.iter().filter(|member| member.id != own_id && is_added(member.id))
         {
             if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
                 ownership.invitations.insert(id, Invitation { unix_millis, ..Invitation::default() });
-            } else if member.is_writer
-                || old_members.contains(member)
-                || ownership.deliveries.get(&id).is_none_or(|known| !known.has_joined)
-            {
+            } else {
                 ownership.invitations.entry(id).or_default().round = Round::MAX;
                 if !ownership.has_changes() {
                     ownership.requeue_snapshot(id);
@@ -615,7 +616,15 @@ impl Group {
                 })
         };
         for id in Vec::from_iter(list.members.iter().filter(is_demoted).map(|member| member.id)) {
-            self.queue_removal(QueuedChange::Demotion { id, epoch });
+            let Some(Ownership { changes, .. }) = &mut self.ownership else { break };
+            let queued_epoch = changes.iter_mut().rev().find_map(|change| match change {
+                QueuedChange::Demotion { id: other, epoch } if *other == id => Some(epoch),
+                _ => None,
+            });
+            match queued_epoch {
+                Some(queued_epoch) => *queued_epoch = epoch.max(*queued_epoch),
+                None => self.queue_removal(QueuedChange::Demotion { id, epoch }),
+            }
         }
         self.inform_former_members(&list.members, epoch);
     }

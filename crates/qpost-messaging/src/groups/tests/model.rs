@@ -268,10 +268,8 @@ impl Model {
     fn add_member(&mut self, id: ClientId, is_writer: bool) {
         let is_held = self.network.revoked_ids.contains(id) || self.clients[0].blocked_ids.contains(&id);
         let owner = self.get_owner_group();
-        // Making a writer that has joined read-only is no invitation, and so cancels no earlier removal.
-        let is_demotion = !is_writer
-            && owner.has_joined(id)
-            && owner.list_members().iter().any(|member| member.id == id && member.is_writer);
+        // Making a writer read-only is no invitation, and so cancels no earlier removal.
+        let is_demotion = !is_writer && owner.list_members().iter().any(|member| member.id == id && member.is_writer);
         if !is_held && self.request_change(Change::Add { id, is_writer }) {
             self.log_event(format!("add {id}, is_writer={is_writer}"));
             self.changed_ids.insert(id);

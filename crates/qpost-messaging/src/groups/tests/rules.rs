@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 12] = [
+    let mutations: [(Rule, fn()); 13] = [
+        (Rule::DemoteOnlyMember, change_to_read_only_before_the_replies_undoes_no_removal),
         (Rule::MaskPredecessor, newcomer_learns_no_time_from_the_identifier_of_an_earlier_text),
         (Rule::DemoteOnlyMember, change_to_read_only_on_a_restored_owner_adds_no_removed_member_again),
         (Rule::KeepSearchedText, writer_forgets_no_expired_text_until_its_search_has_finished),
@@ -1650,4 +1651,43 @@ fn change_to_read_only_on_a_restored_owner_adds_no_removed_member_again() {
     restored.request_changes(&[Change::Add { id: MEMBER, is_writer: false }], 0).unwrap();
     restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
     assert_eq!(list_member_ids(&restored), [0, 2], "S837");
+}
+
+/// Returns a restored owner after its confirmation, and member 1 with each of the epochs 3, 5 and 7. Client 2 writes only in the second.
+fn confirm_before_three_roles() -> (Group, [Group; 3]) {
+    let (mut original, mut member) = create_lagging_member(&mut Rng::seed_from_u64(75));
+    let mut restored = original.clone();
+    let members = [3, 5, 7].map(|round| {
+        apply_change(&mut original, Change::Add { id: OTHER, is_writer: round == 5 }, round);
+        apply_snapshots(&mut original, std::slice::from_mut(&mut member));
+        member.clone()
+    });
+    restored.handle_restore();
+    restored.handle_undecrypted_cell(ClientId(0), 30);
+    apply_reading(&mut restored, 9);
+    restored.confirm_members().unwrap();
+    apply_reading(&mut restored, 10);
+    (restored, members)
+}
+
+#[test]
+fn promotion_cancels_neither_a_later_change_to_read_only_nor_one_of_the_user() {
+    for indices in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (mut owner, mut members) = confirm_before_three_roles();
+        indices.into_iter().for_each(|index| deliver_reply(&mut members[index], &mut owner));
+        assert!(!owner.list_members()[2].is_writer, "W833: {indices:?}");
+    }
+    let (mut owner, mut members) = confirm_before_three_roles();
+    deliver_reply(&mut members[0], &mut owner);
+    owner.request_changes(&[Change::Add { id: OTHER, is_writer: false }], 0).unwrap();
+    deliver_reply(&mut members[1], &mut owner);
+    assert!(!owner.list_members()[2].is_writer, "W833: the request of the user is undone");
+}
+
+#[test]
+fn change_to_read_only_before_the_replies_undoes_no_removal() {
+    let (mut owner, [mut member, _]) = confirm_outdated_list(&[Change::Remove(OTHER)]);
+    owner.request_changes(&[Change::Add { id: OTHER, is_writer: false }], 0).unwrap();
+    deliver_reply(&mut member, &mut owner);
+    assert_eq!(list_member_ids(&owner), [0, 1], "S837");
 }
