@@ -41,7 +41,7 @@ pub(crate) fn create_group_contact(id: ClientId, group: &Group, network: Network
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MemberChanges {
-    /// The clients to add. They may write, as far as the limit of writers allows.
+    /// The clients to add. They may write, as far as the limit of writers allows. A promotion beyond that is refused.
     pub add: Vec<String>,
     /// The clients to add as members that only read, or to make such members.
     pub add_read_only: Vec<String>,
@@ -104,6 +104,7 @@ fn request_changes(
     if !causes.is_empty() {
         return Err(GroupError::InvalidMembers(causes).into());
     }
+    let member_ids = Vec::from_iter(members.iter().map(|member| member.id));
     members.retain(|member| {
         member.is_writer && !changes.iter().any(|change| matches!(*change, Change::Remove(id) if id == member.id))
     });
@@ -114,7 +115,8 @@ fn request_changes(
     writer_ids.retain(|id| !reader_ids.contains(id));
     for (contact, is_writer) in additions {
         writer_ids.retain(|&id| id != contact.id);
-        let is_writer = is_writer && writer_ids.len() <= MAX_WRITERS;
+        // The group refuses a promotion beyond the limit, which would otherwise have no effect.
+        let is_writer = is_writer && (writer_ids.len() <= MAX_WRITERS || member_ids.contains(&contact.id));
         writer_ids.extend(is_writer.then_some(contact.id));
         changes.push(Change::Add { id: contact.id, is_writer });
         records.accept_contact(&contact)?;

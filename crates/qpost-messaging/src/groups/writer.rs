@@ -70,7 +70,7 @@ pub struct WritePermit {
     /// The last message that may leave.
     pub last_id: MessageId,
     /// Whether a reader of the key was added after the message before `start`.
-    pub(super) has_newcomer: bool,
+    pub has_newcomer: bool,
 }
 
 impl WritePermit {

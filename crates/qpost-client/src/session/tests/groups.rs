@@ -805,3 +805,19 @@ fn restored_owner_repeats_a_removal_that_only_a_later_member_has_read() {
     network.run_rounds(12.0);
     assert_eq!((network.list_texts(1), network.get_group(index).member_count), (vec![], 1), "L531");
 }
+
+#[test]
+fn promotion_beyond_the_limit_of_writers_is_refused() {
+    let mut network = Network::new(crate::MAX_GROUP_WRITERS + 2);
+    let names = format_names(&Vec::from_iter(1..=crate::MAX_GROUP_WRITERS + 1));
+    network.run_rounds(2.0);
+    let changes = MemberChanges { add: names.clone(), ..Default::default() };
+    let card = network.call_client(0, async |client| client.create_group("desk", changes).await).unwrap();
+    assert!(!card.members.last().unwrap().is_writer);
+    for (reader_count, is_applied) in [(0, false), (1, true)] {
+        let (add, add_read_only) = (names[names.len() - 1..].to_vec(), names[..reader_count].to_vec());
+        let (id, changes) = (card.summary.id, MemberChanges { add, add_read_only, ..Default::default() });
+        let result = network.call_client(0, async |client| client.change_members(id, changes).await);
+        assert_eq!(result.ok().map(|card| card.members.last().unwrap().is_writer), is_applied.then_some(true), "W838");
+    }
+}

@@ -258,8 +258,13 @@ pub(super) fn send_group_text(
 /// Returns the payload of a cell of `writer` to `group` that is delivered in `round`.
 fn take_group_payload(records: &mut Transaction, writer: &Party, group: &Contact, round: Round) -> Result<Payload> {
     let start = EpochStart { previous_epoch: None, sequence: 0 };
-    let permit =
-        WritePermit { key: Secret::from_bytes([0; 32]), start, omissions: Vec::new(), last_id: MessageId(u64::MAX) };
+    let permit = WritePermit {
+        key: Secret::from_bytes([0; 32]),
+        start,
+        omissions: Vec::new(),
+        last_id: MessageId(u64::MAX),
+        has_newcomer: false,
+    };
     let submission = SubmissionId { round, client: writer.contact.id };
     let (content, submitted_payload) = records.take_group_content(group.id, &permit, submission)?.unwrap();
     records.record_outcome(submission, &submitted_payload, DELIVERED).map(|_| content.payload)
