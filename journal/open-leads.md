@@ -30,7 +30,6 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - A delayed mailbox reply may backdate an epoch.
   - A restored owner from 0.4.0 ignores a member's second untagged list, which may have a further removal.
   - After any network restart, a resent text that is rejected and has disappeared gives a notice of loss instead of returning.
-  - A writer that is restored from before it joined skips `skip_group_ids`, so its texts may be reordered after a gap.
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
   - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
 
@@ -72,6 +71,7 @@ A model settled these with directed tests in virtual time.
 
 | lead | finding |
 |---|---|
+| A writer that is restored from before it joined skips `skip_group_ids`. | That function no longer exists. Identifiers follow the clock, as those of messages do. |
 | A returning writer may miss a removal in a mailbox that was added meanwhile. | Real, and fixed: [S707](bugs/S707-removal-in-an-added-mailbox.md). |
 | A late reply to the owner may put an addition within the audience of an earlier text. | Real, and fixed: [S708](bugs/S708-late-reply-to-an-owner.md). |
 | An announcer that is away for two retention periods sends only the rest of a long announcement. | Not real. Its first confirmation after an absence repeats the cell, and the same reply shows the expiry (`long_announcement_is_shown_although_its_announcer_was_absent_for_several_retention_periods`). |
