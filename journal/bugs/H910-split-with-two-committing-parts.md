@@ -8,8 +8,11 @@ The first order stopped the 11, and every further one failed, because 11 of 17 f
 **Cause.** The survey named the 6 as founders, although each of their commits erased their founder keys. The remedy of [H685](H685-restart-of-a-running-split.md)
 needs a higher fence, and they had the highest.
 
-**Fix.** A state's summary has the round of its latest commit. The survey omits the servers of another committing lineage that no fence supersedes, where
-they would prevent the quorum. `submit` asks them for their fence, and sends them the start certificate, so they stop and later join.
+**Fix.** A state's summary has the round of its latest commit. The survey omits the servers of another committing lineage that no fence supersedes.
+`submit` asks them for their fence, and sends them the start certificate, so they stop and later join.
+
+A reviewing model found two faults in the first version, both corrected. It omitted them only if they prevented the quorum, so one Byzantine server could keep them in.
+`submit` also succeeded although none of them had the certificate (`submission_fails_until_the_committing_part_has_the_restart`).
 
 **Test.** `second_attempt_restarts_a_split_network_whose_parts_both_commit` failed before. The finder's script passes.
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_protocol::admission::Grant;
 use qpost_protocol::admission::{Endpoint, ServerAdmission};
 use qpost_protocol::keys::Signed;
-use qpost_protocol::lineage::{Lineage, get_start_quorum};
+use qpost_protocol::lineage::Lineage;
 use qpost_protocol::parameters::{EffectiveParameters, get_threshold};
 use qpost_protocol::restart::{Holdings, LedgerSummary, ServerReport, StateId};
 use qpost_protocol::{Round, ServerId};
@@ -128,7 +128,7 @@ impl Findings<'_> {
     }
 
     /// Removes and returns the `founders` whose lineages are not `base`, not below `fence_lineage`, and still commit at `unix_millis`,
-    /// if they leave the others without a quorum. Each commit erases their founder keys, and only a start of the others fences them.
+    /// if enough others remain for a restart. Each commit erases their founder keys, and only a start of the others fences them.
     pub fn extract_committing_servers(
         &self,
         founders: &mut BTreeMap<ServerId, Founder>,
@@ -142,9 +142,8 @@ impl Findings<'_> {
         let is_committing = |&Founder { lineage, .. }: &Founder| {
             lineage != base && lineage >= fence_lineage && self.candidates.get(&lineage).is_some_and(has_recent_commit)
         };
-        let signer_count = founders.values().filter(|founder| !is_committing(founder)).count();
-        let is_blocking = (MIN_SURVIVORS..get_start_quorum(founders.len())).contains(&signer_count);
-        let extracted = founders.extract_if(.., |_, founder| is_blocking && is_committing(founder));
+        let has_enough_others = founders.values().filter(|founder| !is_committing(founder)).count() >= MIN_SURVIVORS;
+        let extracted = founders.extract_if(.., |_, founder| has_enough_others && is_committing(founder));
         extracted.map(|(id, founder)| (id, founder.endpoint)).collect()
     }
 

@@ -279,8 +279,8 @@ impl Submission<'_> {
         }
     }
 
-    /// Sends `certificate` to `founders` and the committing servers until over two thirds of all founders have installed its
-    /// lineage.
+    /// Sends `certificate` to `founders` until over two thirds of all have installed its lineage, and to the committing servers
+    /// until half of them have stored it.
     async fn distribute_certificate(
         &mut self,
         mut founders: Vec<ServerId>,
@@ -290,8 +290,9 @@ impl Submission<'_> {
                                    if that fails too, repeat the restart";
         let (deadline, reachable_count) = (Instant::now() + INSTALLATION_TIMEOUT, founders.len());
         (self.last_refusal, self.last_failure) = (None, "the others have committed since they signed".into());
-        let committing_servers = self.file.endpoints.keys().filter(|id| !self.keys.contains_key(id));
-        let mut uninformed = Vec::from_iter(founders.iter().chain(committing_servers).copied());
+        let committing_servers =
+            Vec::from_iter(self.file.endpoints.keys().copied().filter(|id| !self.keys.contains_key(id)));
+        let mut uninformed = [&founders[..], &committing_servers].concat();
         loop {
             let create_request = |_: &Self, _| RestartRequest::Activate(Box::new(certificate.clone()));
             let responses = self.ask_founders(uninformed.clone(), create_request).await;
@@ -300,6 +301,16 @@ impl Submission<'_> {
             let (lineages, _) = self.query_statuses(founders.clone()).await;
             founders.retain(|id| lineages.get(id) != Some(&certificate.start.lineage));
             let result = self.require_quorum(reachable_count - founders.len(), "confirmed the restart", CONSEQUENCE);
+            let uninformed_count = uninformed.iter().filter(|id| committing_servers.contains(id)).count();
+            let result = result.and_then(|()| {
+                (2 * uninformed_count <= committing_servers.len()).then_some(()).ok_or_else(|| {
+                    AdminError::Unavailable(format!(
+                        "the restart is in effect, but {uninformed_count} of {} servers of the other part have not stored it, and \
+                         may still deliver mail that is later discarded; submit the order again once they are reachable",
+                        committing_servers.len()
+                    ))
+                })
+            });
             if result.is_ok() || Instant::now() >= deadline {
                 return result;
             }

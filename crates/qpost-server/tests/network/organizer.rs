@@ -8,6 +8,7 @@ use qpost_admin::restart::{survey_lineage, survey_network};
 use qpost_admin::{OrderFile, Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
+use qpost_simulation::HostId;
 
 use crate::cluster::{Cluster, ROUND};
 use crate::restart::{query_health, sign_restart};
@@ -469,14 +470,39 @@ fn second_attempt_restarts_a_split_network_whose_superseded_part_commits() {
     assert!(matches!(&results, [Err(error), Ok(())] if error.contains("with a new survey")), "results is {results:?}");
 }
 
-/// The 5 restarted servers and their newcomer are over a third of all, and each of their commits erases their founder keys.
-#[test]
-fn second_attempt_restarts_a_split_network_whose_parts_both_commit() {
-    let mut cluster = split_network(22);
+/// Both parts commit, and the organizer reaches both.
+fn run_both_parts(seed: u64) -> (Cluster, Vec<HostId>) {
+    let mut cluster = split_network(seed);
     let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
     cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
     cluster.run_rounds(12);
     (0..5).for_each(|server| cluster.restart_server(server));
+    (cluster, hosts)
+}
+
+#[test]
+fn submission_fails_until_the_committing_part_has_the_restart() {
+    let (mut cluster, hosts) = run_both_parts(23);
+    cluster.run_rounds(6);
+    let (order, _) = sign_restart(&mut cluster, Some(3)).unwrap();
+    cluster.run_rounds(4);
+    assert!(cluster.submit_order(order).unwrap_err().to_string().contains("with a new survey"));
+    let (order, _) = sign_restart(&mut cluster, Some(3)).unwrap();
+    cluster.simulation.partition_hosts(&hosts[..5], &[cluster.organizer_host]);
+    let error = cluster.submit_order(order.clone()).unwrap_err().to_string();
+    assert!(error.contains("in effect, but 5 of 5 servers of the other part"), "{error}");
+    cluster.simulation.heal_partitions();
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    cluster.submit_order(order).unwrap();
+    let stopped_round = cluster.get_status(0).last_committed_round;
+    cluster.run_rounds(6);
+    assert_eq!(cluster.get_status(0).last_committed_round, stopped_round, "the earlier restart still commits");
+}
+
+/// The 5 restarted servers and their newcomer are over a third of all, and each of their commits erases their founder keys.
+#[test]
+fn second_attempt_restarts_a_split_network_whose_parts_both_commit() {
+    let (mut cluster, hosts) = run_both_parts(22);
     let newcomer = cluster.add_server();
     cluster.simulation.partition_hosts(&[cluster.servers[newcomer].host], &hosts[5..]);
     cluster.wait_until_serving(newcomer, 15);
