@@ -9,7 +9,8 @@
 **Without that mark no fix exists.** Let a follower be up to date when a block starts. Either somebody lists the inbox once and the follower continues, or it ends and a new one starts.
 The client gets the same requests in both cases. The first forbids a new index, and the second requires it.
 
-**Test.** `follower_that_starts_during_a_block_gets_a_message_that_another_listing_has_returned` failed without the fix.
+**Test.** `follower_that_starts_during_a_block_gets_a_message_that_another_listing_has_returned` failed without the fix. A run on processes then showed that the command did not pass the mark to a running client
+(`follower_of_a_running_client_makes_an_unblocking_list_a_hidden_message_again`).
 
 **Review.** Another model read the change, and found no fault.
 

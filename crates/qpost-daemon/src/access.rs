@@ -175,11 +175,13 @@ impl LocalClient {
     /// See [`Client::filter_inbox`].
     pub fn filter_inbox(&self, filter: InboxFilter) -> Result<Vec<InboxMessage>> {
         let mut query = form_urlencoded::Serializer::new(String::new());
-        query.append_pair("start_index", &filter.start_index.to_string());
-        query.extend_pairs(Some(("from", &filter.from)).filter(|_| !filter.from.is_empty()));
-        query.extend_pairs(filter.is_unread.then_some(("unread", "true")));
-        query.extend_pairs(filter.is_peek.then_some(("peek", "true")));
-        query.extend_pairs(filter.limit.map(|limit| ("limit", limit.to_string())));
+        let InboxFilter { start_index, from, is_unread, limit, is_peek, is_follower } = &filter;
+        query.append_pair("start_index", &start_index.to_string());
+        query.extend_pairs(Some(("from", from)).filter(|_| !from.is_empty()));
+        query.extend_pairs(is_unread.then_some(("unread", "true")));
+        query.extend_pairs(is_peek.then_some(("peek", "true")));
+        query.extend_pairs(is_follower.then_some(("follow", "true")));
+        query.extend_pairs(limit.map(|limit| ("limit", limit.to_string())));
         self.call(&format!("inbox?{}", query.finish()), None, Command::FilterInbox(filter))
     }
 

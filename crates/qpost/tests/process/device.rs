@@ -423,3 +423,21 @@ fn wipe_refuses_a_server_with_a_subdirectory_that_is_named_like_a_file_of_a_clie
     fs::create_dir(directory.path().join("server/new-client")).unwrap();
     assert_failure(directory.path(), "client wipe --dir server --yes", "no client's store");
 }
+
+#[test]
+fn follower_of_a_running_client_makes_an_unblocking_list_a_hidden_message_again() {
+    let directory = copy_stored_directories("0.2.0");
+    let root = directory.path();
+    let _daemon = start_daemon(root, "client run --dir client --no-proxy");
+    wait_for_api(root);
+    let client = qpost_daemon::LocalClient::new(&root.join("client"));
+    let list_indices = || Vec::from_iter(client.list_inbox(0).unwrap().iter().map(|message| message.index));
+    assert_eq!(list_indices(), [0]);
+    for (is_follower, expected_index) in [(false, 0), (true, 1)] {
+        run_qpost(root, "contacts --dir client client0 --block");
+        let filter = qpost_client::InboxFilter { is_follower, ..Default::default() };
+        assert!(client.filter_inbox(filter).unwrap().is_empty());
+        run_qpost(root, "contacts --dir client client0 --unblock");
+        assert_eq!(list_indices(), [expected_index], "L856");
+    }
+}

@@ -59,9 +59,7 @@ impl Simulation<'_> {
     /// Records that `side` knows that it is restored.
     pub fn record_holds(&mut self, side: usize) {
         for (&index, sent) in self.logs[side].sent.iter_mut().filter(|(_, sent)| !sent.was_saved && !sent.is_deleted) {
-            if !std::mem::replace(&mut sent.is_held, true) {
-                self.texts[index].hold_cell_counts.insert(sent.rank, self.network.cells.len());
-            }
+            sent.is_held = true;
             self.texts[index].is_held = true;
             self.texts[index].vacated_ranks.insert(sent.rank);
         }

@@ -97,8 +97,6 @@ pub struct Text {
     pub cancellation_cell_count: usize,
     /// The ranks at which it has been held, and not released again. No header lists those as cancelled.
     pub vacated_ranks: BTreeSet<usize>,
-    /// By rank: the number of cells before the start of its latest hold at that rank.
-    pub hold_cell_counts: BTreeMap<usize, usize>,
     /// Whether the latest restore or move of its sender holds it.
     pub is_held: bool,
     /// Its latest position in the send order.
@@ -321,21 +319,16 @@ impl Simulation<'_> {
         );
     }
 
-    /// Returns whether the newest header that `side` has fetched of text `index` names an unshown text that was deleted since, or
-    /// that was held together with it and now follows it.
+    /// Returns whether the newest header that `side` has fetched of text `index` names an unshown text that was deleted since.
     fn has_retracted_header(&self, side: usize, index: usize) -> bool {
         let (log, text) = (&self.logs[side], &self.texts[index]);
         let has_header =
             |&&row: &&usize| self.network.get_cell(row).parts.contains(&(index, text.part_count as u16 - 1));
         let cell_index =
             log.fetched[&index].rows.keys().filter(has_header).map(|&row| self.network.rows[row].cell_index).max();
-        let follows_header = |&cell_count: &usize| cell_index.is_some_and(|cell_index| cell_index < cell_count);
         self.texts.iter().enumerate().any(|(earlier, other)| {
-            let is_deleted = other.rank < text.rank && follows_header(&other.cancellation_cell_count);
-            let is_reordered = other.rank > text.rank
-                && text.hold_cell_counts.get(&text.rank).is_some_and(follows_header)
-                && other.hold_cell_counts.range(..text.rank).any(|(_, cell_count)| follows_header(cell_count));
-            other.sender == text.sender && !log.is_shown(earlier) && (is_deleted || is_reordered)
+            (other.sender == text.sender && other.rank < text.rank && !log.is_shown(earlier))
+                && cell_index.is_some_and(|cell_index| cell_index < other.cancellation_cell_count)
         })
     }
 
