@@ -8,6 +8,8 @@
 
 **Cause.** The model accepted a header that a deletion had retracted, but none that a hold had.
 
-**Fix.** It accepts that only if both texts were held after the newest fetched header, and the named one is unshown and now follows. The other conditions of `NotWithheld` still apply.
+**Fix.** It accepts that only if the text that preceded the newest fetched header is unshown, and now follows. The other conditions of `NotWithheld` still apply.
+
+**Review.** Another model accepted the argument. It found that a first version accepted any earlier held text, so the model now records the predecessor of each cell.
 
 **Test.** `text_waits_with_its_old_header_after_a_release_has_reordered_it`. Each removed rule is still detected.

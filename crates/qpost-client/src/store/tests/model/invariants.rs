@@ -319,13 +319,18 @@ impl Simulation<'_> {
         );
     }
 
-    /// Returns whether the newest header that `side` has fetched of text `index` names an unshown text that was deleted since.
+    /// Returns whether the newest header that `side` has fetched of text `index` names an unshown text that was deleted since, or
+    /// that a release has put behind it.
     fn has_retracted_header(&self, side: usize, index: usize) -> bool {
         let (log, text) = (&self.logs[side], &self.texts[index]);
         let has_header =
             |&&row: &&usize| self.network.get_cell(row).parts.contains(&(index, text.part_count as u16 - 1));
         let cell_index =
             log.fetched[&index].rows.keys().filter(has_header).map(|&row| self.network.rows[row].cell_index).max();
+        let predecessor = cell_index.and_then(|cell_index| self.network.cells[cell_index].predecessors.get(&index));
+        if predecessor.is_some_and(|&other| self.texts[other].rank > text.rank && !log.is_shown(other)) {
+            return true;
+        }
         self.texts.iter().enumerate().any(|(earlier, other)| {
             (other.sender == text.sender && other.rank < text.rank && !log.is_shown(earlier))
                 && cell_index.is_some_and(|cell_index| cell_index < other.cancellation_cell_count)

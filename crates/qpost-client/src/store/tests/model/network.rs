@@ -1,5 +1,7 @@
 //! The modelled network: what becomes of each cell, and the rows in which cells are published.
 
+use std::collections::BTreeMap;
+
 use qpost_messaging::conversation::Frame;
 use qpost_messaging::{CellOutcome, SubmittedPayload};
 use qpost_protocol::codec::decode;
@@ -19,6 +21,8 @@ pub struct SentCell {
     pub frame: Vec<u8>,
     /// The index of the text, and the index within it, of each part.
     pub parts: Vec<(usize, u16)>,
+    /// By each text of `parts`: the index of the one that directly preceded it in the sender's order.
+    pub predecessors: BTreeMap<usize, usize>,
     /// That of the first text that the sender was still sending.
     pub first_active_rank: Option<usize>,
 }

@@ -543,7 +543,21 @@ impl<'a> Simulation<'a> {
         }
         let first_active = messages.iter().find(|message| !(message.is_suspended && message.is_delivered));
         let first_active_rank = first_active.map(|message| self.ranks[&(side, message.id)]);
-        let cell = SentCell { sender: side, submission, payload, frame: encode(&frame), parts, first_active_rank };
+        let sent = &self.logs[side].sent;
+        let find_predecessor = |&(index, _): &(usize, u16)| {
+            let earlier = sent.iter().filter(|(_, other)| !other.is_held && other.rank < sent[&index].rank);
+            Some((index, *earlier.max_by_key(|(_, other)| other.rank)?.0))
+        };
+        let predecessors = parts.iter().filter_map(find_predecessor).collect();
+        let cell = SentCell {
+            sender: side,
+            submission,
+            payload,
+            frame: encode(&frame),
+            parts,
+            predecessors,
+            first_active_rank,
+        };
         let outcome = self.network.submit_cell(cell, self.faults[side]);
         self.logs[side].unresolved_cells.insert(cell_index);
         outcome.map_or(Ok(()), |outcome| self.report_outcome(records, side, cell_index, outcome))
