@@ -39,7 +39,8 @@ know only a shared key: that of a backup of 0.4.0, of one on a full disk, or of 
 `client recover`, and its sender resends it on its return. `text_of_an_absent_contact_is_read_after_the_deletion_of_a_text_with_the_same_key` is expected to fail.
 
 **What no fix can achieve.** A contact of 0.4.0 has encrypted all of its cells to one key, with independent encapsulations, and later cells may already be on their way. A device that decrypts the next of those
-must have that private key, since it does not know the encapsulation yet. That key also decrypts the deleted one. For cells of a future format this proves nothing.
+does not know its encapsulation yet, and so needs that private key, which also decrypts the deleted one. As another model noted, this assumes that an HPKE key cannot be punctured afterwards, for which
+no practical method is known. It says nothing about the cells of a future format.
 
 | considered, not built | why not |
 |---|---|

@@ -188,13 +188,14 @@ impl Transaction<'_> {
         })
     }
 
-    /// Removes `setting` if it is in [`OWN_CHANGES`] and not `is_final`. The setting before it takes its position. Otherwise
+    /// Removes `setting` if it is in [`OWN_CHANGES`], and neither restored nor `is_final`. The setting before it takes its position. Otherwise
     /// the change after it can no longer be undone.
     pub(super) fn undo_own_change(&mut self, peer: ClientId, setting: TimerSetting, is_final: bool) -> Result<()> {
         let previous_setting = self.update_own_changes(peer, |changes| {
             let index =
                 changes.iter().position(|change| change.setting == setting && change.previous_setting.is_some());
-            let previous_setting = index.filter(|_| !is_final).and_then(|index| changes.remove(index).previous_setting);
+            let index = index.filter(|&index| !is_final && !changes[index].is_restored);
+            let previous_setting = index.and_then(|index| changes.remove(index).previous_setting);
             let successors = changes.iter_mut().filter(|change| change.previous_setting == Some(setting));
             successors.for_each(|change| change.previous_setting = previous_setting);
             previous_setting

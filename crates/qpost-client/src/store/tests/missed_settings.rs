@@ -271,9 +271,8 @@ fn text_in_the_second_of_the_end_of_a_lifetime_stays() {
     }
 }
 
-#[test]
-#[should_panic(expected = "S852")]
-fn text_that_has_missed_a_change_disappears_at_its_restored_setter() {
+/// Returns the lifetime of a text that has missed a change, at a setter that is restored from before that. The text is from minute -5.
+fn find_lifetime_at_restored_setter(restore_minute: i64, has_timed_out: bool) -> Option<u32> {
     let (alice, bob) = create_online_pair();
     let backup = alice.write_backup();
     alice.change_setting_offline(bob.contact.id, Some(60), [10, 0]);
@@ -282,10 +281,28 @@ fn text_that_has_missed_a_change_disappears_at_its_restored_setter() {
     let cell = bob.submit_cell(95, DELIVERED).unwrap();
     bob.receive_cell(&alice, &notice, None);
     assert_eq!(bob.list_lifetimes(&alice)[1], Some(60));
-    let alice = restore_after_minutes(&backup, 7, 0);
+    let (disk, clock) = (MemoryDisk::new(), Clock::from_system().with_offset(60_000 * restore_minute));
+    let environment = Environment { clock, ..create_environment(&disk, 7) };
+    crate::restore_backup(&environment, &backup, crate::Passphrase::refuse_request).unwrap();
+    let alice = Party::open(disk, 8);
     alice.receive_cell(&bob, &cell, None);
+    for round in [100, 2000].into_iter().filter(|_| has_timed_out) {
+        let watermark = Watermark { round, ..UnreadSender(None).get_watermark(bob.contact.id) };
+        alice.update(|records| records.expire_backup_secret(watermark));
+    }
     assert!(!transfer_cells(&bob, &alice, 101..130).is_empty());
-    assert_eq!(alice.list_lifetimes(&bob)[1], Some(60), "S852");
+    alice.list_lifetimes(&bob)[1]
+}
+
+#[test]
+#[should_panic(expected = "S852")]
+fn text_that_has_missed_a_change_disappears_at_its_restored_setter() {
+    assert_eq!(find_lifetime_at_restored_setter(0, false), Some(60), "S852");
+}
+
+#[test]
+fn setting_of_a_contact_reaches_no_received_text_from_after_a_restore_nor_any_after_its_timeout() {
+    assert_eq!([find_lifetime_at_restored_setter(-7, false), find_lifetime_at_restored_setter(0, true)], [None; 2]);
 }
 
 #[test]

@@ -167,3 +167,13 @@ fn cancellations_in_the_order_of_writing_return_to_no_lifetime_without_a_notice(
     let results = [0, 1, 2].map(|offset| try_cancellation(&alice, first_id + offset));
     assert_eq!((results, get_lifetimes(&alice, &bob)[0]), ([true, true, false], Some(86_400)), "L730");
 }
+
+#[test]
+fn released_notice_of_a_backup_is_not_cancellable() {
+    let (alice, bob) = create_online_pair();
+    let id = run_call(alice.client.set_lifetime_seconds(bob.contact.id, Some(10)));
+    let alice = restore_after_minutes(&alice.write_backup(), 7, 1);
+    assert_eq!(alice.release_messages(), 1);
+    assert!(!try_cancellation(&alice, id), "S858: the original can have sent the change");
+    assert_eq!(get_lifetimes(&alice, &bob)[0], Some(10));
+}
