@@ -12,7 +12,7 @@ A model that tested this fix, and one that reviewed it, found four faults:
 | how it showed | fix |
 |---|---|
 | A released text had the cancelled lifetime, and made it take effect. | Any other message with that setting prevents the undoing, not only a later one. |
-| The cancellation also undid the contact's concurrent change (S736). | It returns to the latest setting that a message has had. |
+| The cancellation also undid the contact's concurrent change ([S736](S736-cancelled-notice-undoes-the-contact.md)). | It returns to the latest setting that a message has had. |
 | A superseded notice could not be cancelled. | It can. |
 | Nor could one that a block holds, so `--unblock --cancel-held` failed. | A change stays undoable while its contact is blocked. |
 

@@ -1,16 +1,15 @@
-# S560, L561, S562, S563: faults that remained in the page's fixes
+# S560: one confirmation forwarded two texts
 
-**Found** by a model that tested those fixes in Chromium.
+**Found** by a model that tested the page's fixes in Chromium.
 
-| id | symptom | cause | fix |
-|---|---|---|---|
-| S560 | With a slow client, one confirmation forwarded two texts. | Two callers awaited one dialog. | A later call of any dialog declines the earlier one. |
-| L561 | Continuous scrolling started timers. | Two samples were compared without their position. | A part counts only if it has not moved. |
-| S562 | A file was sent after Cancel, without a word. | Nothing checked the dialog after a wait. | No request starts after Cancel, and one that had started is reported. |
-| S563 | The forwarding dialog kept a text that had disappeared. | No refresh closed it. | One does. |
+**How it showed.** With a slow client, one confirmation forwarded two texts.
 
-The report of a deleted conversation also named messages that had been delivered long before. It now names only the undelivered ones.
+**Cause.** Two callers awaited one dialog.
 
-**Tests.** `outcomes.test.js`, and for L561 `device.test.js`.
+**Fix.** A later call of any dialog declines the earlier one.
 
-**Cost.** A disappearing text that is read only while it moves stays.
+**Test.** `outcomes.test.js`.
+
+**Elsewhere.** The report of a deleted conversation also named messages that had been delivered long before. It now names only the undelivered ones.
+
+**Cost.** None.
