@@ -8,6 +8,6 @@
 
 **Fix.** Each round dates them.
 
-**Test.** None is recorded for this case alone. It was fixed and reviewed together with [S724](S724-settings-before-the-current-one.md).
+**Test.** `text_that_an_announcer_reads_during_its_announcement_gets_the_missed_lifetime` fails without that call.
 
 **Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `released_notice_of_a_backup_is_not_cancellable` failed without the fix.
 
+**Review.** Another model read the change, and found no fault.
+
 **Cost.** The user ends that lifetime with `qpost disappear`, as the error says.

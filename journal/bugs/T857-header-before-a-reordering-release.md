@@ -11,5 +11,6 @@
 **Fix.** It accepts that only if the text that preceded the newest fetched header is unshown, and now follows. The other conditions of `NotWithheld` still apply.
 
 **Review.** Another model accepted the argument. It found that a first version accepted any earlier held text, so the model now records the predecessor of each cell.
+It then asked about a saved text whose predecessor alone is held, which cannot exist, since a text is saved only together with its predecessors. A cancelled text is not among the recorded ones.
 
 **Test.** `text_waits_with_its_old_header_after_a_release_has_reordered_it`. Each removed rule is still detected.

@@ -821,3 +821,18 @@ fn promotion_beyond_the_limit_of_writers_is_refused() {
         assert_eq!(result.ok().map(|card| card.members.last().unwrap().is_writer), is_applied.then_some(true), "W838");
     }
 }
+
+#[test]
+fn text_that_an_announcer_reads_during_its_announcement_gets_the_missed_lifetime() {
+    let mut network = Network::new(2);
+    network.add_announcer_term(0);
+    network.queue_group_text(0, &qpost_fixtures::create_random_text(0, 60_000));
+    network.run_rounds(1.0);
+    network.call_client(0, async |client| client.set_lifetime_seconds(ClientId(1), Some(3600)).await).unwrap();
+    network.run_rounds(3.0);
+    network.queue_message(1, 0, "text");
+    network.wait_until(8, |network| network.get_status(0).inbox_count == 1);
+    assert!(network.list_states(0).iter().all(|state| state.is_unsent()));
+    let message = network.call_client(0, async |client| client.list_inbox(0).await).unwrap().remove(0);
+    assert_eq!(message.timer.and_then(|timer| timer.lifetime_seconds), Some(3600), "S733");
+}
