@@ -45,7 +45,7 @@ A model settled these.
 | On a full disk, a follower skipped a hidden message. | Already fixed (`follower_gets_a_hidden_message_although_its_listing_cannot_be_recorded`). |
 | `forget-backups` after the store's removal tells no contact. | Real, and [documented](../docs/device.md#what-a-backup-can-read). The client no longer knows its contacts. |
 | Clearing a draft erases no key. | Real: [S721](bugs/S721-cleared-draft.md). |
-| `send --file` without a caption removes a draft's further recipients. | Real: [W722](bugs/S721-cleared-draft.md). |
+| `send --file` without a caption removes a draft's further recipients. | Real: [W722](bugs/W722-file-removes-recipients-of-a-draft.md). |
 | Two forward steps of a clock prolong timers. | Real: [S723](bugs/S723-several-forward-steps.md). |
 | A daemon reports a complete wipe as failed. | Real, and it could wipe another client: [L727](bugs/L727-wipe-of-a-renamed-client.md). |
 | A kill during `confirm_backup` leaves a copy. | Real: [S729](bugs/S729-copy-of-a-backup.md). |
@@ -64,6 +64,9 @@ A model settled these.
 | A text from 0.8 s after `off` was erased. | Real: [L851](bugs/L851-text-in-the-second-of-off.md). |
 | While servers abandoned every second scan, receipts were missing after 230 rounds. | Not reproduced in the model of reading, where 24 cells take at most 22 rounds (`mail_is_read_although_every_second_round_or_pass_has_no_reply`). With every second pass lost in the reference network, one case took 2,968. The runs were not repeated. |
 | A read error hides an outdated mirror. | Real: [L855](bugs/L855-unreadable-outdated-mirror.md). |
+| `expired_cell_count` stays stale after an unblocking. | By the code, without a test: each status loads the blocked mailboxes anew. |
+| Two truncated WebP files were accepted. | Their pixels were whole. Of 592 cuts of 8 files, each accepted one gave the same bytes as the complete picture, but without the orientation if it had cut the EXIF data at the end. |
+| A client that returned after its retention period showed unexpired mail only after 114 rounds. | By the code, without a test: that mail waits for the resend of its expired predecessor, which follows after half to one period, and is reported as withheld. The run was not kept. |
 
 ## Settled leads on groups
 
