@@ -9,6 +9,10 @@
 
 The identifier of a text has its time in seconds, and the next header named it, as in release 0.4.0. The first text to a newcomer now names its predecessor by its run and its time modulo 251 s. All earlier texts are delivered by then.
 A member matches that against its latest shown text and the waiting ones, by the sequence number too. After a restore or a cancellation has forked the chain, it waits for the earlier rows and reports no gap.
+A newcomer can still test a guessed second, and sees whether the writer has been restarted since.
+
+A reviewing model found that the first version waited neither for a resend nor, after a fork, for an unread row. `text_with_a_masked_predecessor_waits_for_the_resend_of_that` and
+`text_of_a_restored_writer_waits_for_the_unread_row_of_its_masked_predecessor` failed on it.
 
 | open part | attempt |
 |---|---|

@@ -80,6 +80,11 @@ Two of the seeds 380000 to 384999 showed further errors of the expectations. Bot
 | 380729 | A restore of the owner loses a repeated invitation, as before, also if the member's own restore has erased its departure from that very membership. |
 | 382978 | A member whose second addition no client has read is removed by its own list. [L531](L531-restored-owner-undoes-a-removal.md) shows that no owner can tell that run from one without the addition. |
 
+A reviewing model found both wider than these reasons. They now need the repeated invitation, and a later membership from before the confirmation that no client has read.
+
+The seeds 400000 to 409999 had one failure at their first run, on commit c06c6d87. In 404977, a restart lost a writer's snapshots of a member's removal and second addition. That member rejected the writer's next text, which had the key of its
+first membership, and gave the notice of loss, as a newcomer does. The narrowed `follows_own_removal` had omitted that case. It now also accepts a text that was queued after the reader's removal, and still needs the notice.
+
 ## Other tests
 
 | change | verdict |

@@ -113,6 +113,7 @@ fn request_changes(
     let reader_ids = Vec::from_iter(additions.iter().filter(|addition| !addition.1).map(|addition| addition.0.id));
     additions.retain(|(contact, is_writer)| !is_writer || !reader_ids.contains(&contact.id));
     writer_ids.retain(|id| !reader_ids.contains(id));
+    additions.sort_by_key(|(contact, _)| !member_ids.contains(&contact.id));
     for (contact, is_writer) in additions {
         writer_ids.retain(|&id| id != contact.id);
         // The group refuses a promotion beyond the limit, which would otherwise have no effect.

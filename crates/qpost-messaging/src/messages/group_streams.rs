@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use qpost_protocol::{Round, SubmissionId};
 
+use super::incoming::{CompleteMessage, ReceivedHeader};
 use super::payload::Header;
 use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
@@ -261,23 +262,33 @@ fn is_masked_predecessor(header: &Header, id: MessageId, next_sequence: u64) -> 
 }
 
 impl Incoming {
-    /// Gives each complete message whose predecessor is masked the identifier of that, once it is complete or the latest shown one. If a
-    /// restore or a cancellation has forked the chain after it, the message only waits for the earlier rows.
-    fn unmask_predecessors(&mut self) {
+    /// Gives each complete message whose predecessor is masked the identifier of that, once it is complete or the latest shown one. Until
+    /// then, any earlier message can be the predecessor. If a restore or a cancellation has forked the chain after that, it can have been
+    /// shown, so no gap follows the wait for the resends and for `pending_row`.
+    fn unmask_predecessors(&mut self, pending_row: Option<u64>) {
         let is_masked = |id: MessageId| id == id.mask_time() && id != EARLIER_MEMBERSHIP_ID;
-        let masked = self.complete.iter().filter(|(_, message)| message.header.missing_id.is_some_and(is_masked));
+        let masked = self.complete.iter().filter(|(_, CompleteMessage { header, .. })| {
+            header.missing_id.is_some() && header.header.previous_id.is_some_and(is_masked)
+        });
         for id in Vec::from_iter(masked.map(|(&id, _)| id)) {
-            let header = &self.complete[&id].header.header;
+            let CompleteMessage { header: ReceivedHeader { header, .. }, arrival, .. } = &self.complete[&id];
             let latest_id = self.position.latest.map(|(id, _)| id);
             let shown_id = latest_id.filter(|&id| is_masked_predecessor(header, id, self.position.next_sequence));
             let mut earlier = self.complete.range(..id).rev();
             let complete_id = earlier
                 .find(|&(&id, other)| is_masked_predecessor(header, id, other.header.header.sequence.saturating_add(1)))
                 .map(|(&id, _)| id);
-            let fork_id = (header.sequence < self.position.next_sequence).then_some(EARLIER_MEMBERSHIP_ID);
-            if let Some((previous_id, message)) = shown_id.or(complete_id).or(fork_id).zip(self.complete.get_mut(&id)) {
-                message.header.header.previous_id = Some(previous_id);
-                message.header.missing_id = Some(previous_id).filter(|_| shown_id.is_none());
+            let follows_fork = header.sequence < self.position.next_sequence
+                && id <= self.floor.id
+                && pending_row.is_none_or(|row| row > arrival.row.max(self.floor.row));
+            let ids = match (shown_id, complete_id) {
+                (Some(_), _) => (shown_id, None),
+                (_, Some(_)) => (complete_id, complete_id),
+                _ if follows_fork => (None, None),
+                _ => (header.previous_id, Some(MessageId(id.0.saturating_sub(1)))),
+            };
+            if let Some(CompleteMessage { header, .. }) = self.complete.get_mut(&id) {
+                (header.header.previous_id, header.missing_id) = ids;
             }
         }
     }
@@ -320,8 +331,9 @@ impl Incoming {
     /// Lets the first message of a membership be shown without a gap, unless `watermark` has an earlier unread row before `end_row`,
     /// which can have a message to the previous membership. It precedes each [`Self::poll_group_messages`].
     pub fn pass_earlier_membership(&mut self, watermark: Option<Watermark>, end_row: u64) {
-        self.unmask_predecessors();
-        let pending_row = watermark.and_then(|watermark| watermark.lowest_pending_row).filter(|&row| row < end_row);
+        let pending_row = watermark.and_then(|watermark| watermark.lowest_pending_row);
+        self.unmask_predecessors(pending_row);
+        let pending_row = pending_row.filter(|&row| row < end_row);
         for message in
             self.complete.values_mut().filter(|message| pending_row.is_none_or(|row| row > message.arrival.row))
         {

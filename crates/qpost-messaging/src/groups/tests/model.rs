@@ -11,6 +11,7 @@ use qpost_protocol::table::{MASK_INDEX, TAG_INDEX};
 use rand::RngExt;
 
 use super::super::confirmation::ReplyWait;
+use super::super::owner::QueuedChange;
 use super::client::{Client, OWNER};
 use super::*;
 use crate::{MessageState, REMOVED_RULE, Rule};
@@ -165,6 +166,8 @@ struct Model {
     /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round, or whose
     /// latest addition no client has read.
     silent_ids: BTreeSet<ClientId>,
+    /// Each member of each snapshot that any other client than the owner has read, with its epoch.
+    read_listings: BTreeSet<(ClientId, u64)>,
     /// The number of each epoch that a restored owner has started by a confirmation.
     confirmed_epochs: BTreeSet<u64>,
     /// Those whose missing replies the user has skipped.
@@ -222,6 +225,7 @@ impl Model {
             backup_texts: BTreeSet::new(),
             departures: Vec::new(),
             silent_ids: BTreeSet::new(),
+            read_listings: BTreeSet::new(),
             confirmed_epochs: BTreeSet::new(),
             skipped_epochs: BTreeSet::new(),
             first_wait_epochs: BTreeMap::new(),
@@ -269,7 +273,10 @@ impl Model {
         let is_held = self.network.revoked_ids.contains(id) || self.clients[0].blocked_ids.contains(&id);
         let owner = self.get_owner_group();
         // Making a writer read-only is no invitation, and so cancels no earlier removal.
-        let is_demotion = !is_writer && owner.list_members().iter().any(|member| member.id == id && member.is_writer);
+        let is_reported = |change: &QueuedChange| matches!(*change, QueuedChange::Demotion { id: other, epoch } if other == id && epoch < u64::MAX);
+        let may_write =
+            |member: &Member| member.is_writer || owner.ownership.as_ref().unwrap().changes.iter().any(is_reported);
+        let is_demotion = !is_writer && owner.list_members().iter().any(|member| member.id == id && may_write(member));
         if !is_held && self.request_change(Change::Add { id, is_writer }) {
             self.log_event(format!("add {id}, is_writer={is_writer}"));
             self.changed_ids.insert(id);
@@ -368,13 +375,14 @@ impl Model {
         }
     }
 
-    /// Returns whether the client `id` has left its present membership, and has since been restored from before that.
+    /// Returns whether the client `id` has left its present membership, and has since been invited again and restored.
     fn has_forgotten_departure(&self, id: ClientId) -> bool {
         let member = self.clients[id.0 as usize].group.as_ref().and_then(Group::find_own_member);
-        member.zip(self.restore_rounds.get(&id)).is_some_and(|(member, &restore_round)| {
+        let last_round = self.restore_rounds.get(&id).min(self.addition_rounds.get(&id));
+        member.zip(last_round).is_some_and(|(member, &last_round)| {
             self.departures
                 .iter()
-                .any(|&(round, other)| other == id && (member.first_epoch..=restore_round).contains(&round))
+                .any(|&(round, other)| other == id && (member.first_epoch..=last_round).contains(&round))
         })
     }
 
@@ -584,6 +592,9 @@ impl Model {
             self.texts[index].is_stopped |= !self.texts[index].is_sent;
         }
         self.requests.extend(client.read_notices(network, has_faults, rng).into_iter().map(|sender| (id, sender)));
+        for (&number, ids) in client.lists.iter().filter(|_| id != OWNER) {
+            self.read_listings.extend(ids.iter().map(|&id| (id, number)));
+        }
         let (rows, Some(group)) = (client.read_cells(network, rng), &mut client.group) else { return };
         let start = group.get_newest_start();
         let later_restarts = network.rollbacks.iter().filter(|size| size.lineage > start.lineage);
@@ -625,13 +636,20 @@ impl Model {
                     .any(|(_, (members, _))| members.iter().all(|other| other.id != member.id))
             };
             // The snapshots of its latest addition can have expired unread.
-            let is_addition_unread = |id: ClientId| {
-                let first_round = self.addition_rounds.get(&id).copied().unwrap_or(0);
-                let mut lists = self.clients.iter().flat_map(|client| client.lists.range(first_round..));
-                lists.all(|(number, ids)| *number >= owner.confirmed_epoch || !ids.contains(&id))
+            let is_addition_unread = |member: &Member| {
+                let earlier_members = self.epochs.range(..owner.confirmed_epoch).flat_map(|(_, (members, _))| members);
+                let first_epochs = earlier_members.filter(|other| other.id == member.id).map(|other| other.first_epoch);
+                first_epochs.max().filter(|&number| number > member.first_epoch).is_some_and(|number| {
+                    self.addition_rounds[&member.id] < owner.confirmed_epoch
+                        && self
+                            .read_listings
+                            .range((member.id, number)..(member.id, owner.confirmed_epoch))
+                            .next()
+                            .is_none()
+                })
             };
             let members =
-                owner.members.iter().filter(|member| !owner.has_joined(member.id) || is_addition_unread(member.id));
+                owner.members.iter().filter(|member| !owner.has_joined(member.id) || is_addition_unread(member));
             self.silent_ids = members.filter(was_removed).map(|member| member.id).collect();
         }
         let is_complete = owner.count_pending_notices()[1] == 0;
@@ -754,10 +772,12 @@ impl Model {
             _ => None,
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
-        // A restart can cause a resend that follows the reader's own removal.
-        let is_removal = |number| self.epochs[number].0.iter().all(|member| member.id != client.id);
-        let is_excluded =
-            self.network.lost_texts.contains(&index) && client.rejection_epochs.get(&index).is_some_and(is_removal);
+        // A cell under the key of an earlier membership can follow the reader's own removal, if a restart has lost its first one, or
+        // the text was queued after that removal.
+        let is_excluded = client.rejection_epochs.get(&index).is_some_and(|number| {
+            self.epochs[number].0.iter().all(|member| member.id != client.id)
+                && (self.network.lost_texts.contains(&index) || *number < self.texts[index].round)
+        });
         // A restored writer can lack a text that it had to resend.
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))
             || keys.contains(&false)
@@ -972,7 +992,7 @@ fn formerly_failing_seeds_violate_no_invariant() {
         45311, 45796, 48190, 48460, 48550, 50507, 50851, 51186, 52777, 53062, 60538, 60733, 61595, 62118, 70195, 70260,
         70385, 70604, 70726, 70928, 71154, 72860, 73348, 74448, 101603, 103620, 105090, 106009, 108351, 109185, 200059,
         205332, 206726, 207317, 302183, 302785, 304028, 304363, 307031, 312621, 316375, 328885, 331834, 332010, 336361,
-        342300, 343822, 349537, 350845, 351968, 355304, 356405, 373676, 380729, 382978,
+        342300, 343822, 349537, 350845, 351968, 355304, 356405, 373676, 380729, 382978, 404977,
     ];
     check_seeds(seeds.into_iter(), 0.0);
     check_seeds([167].into_iter(), DELETION_RATE);

@@ -1691,3 +1691,52 @@ fn change_to_read_only_before_the_replies_undoes_no_removal() {
     deliver_reply(&mut member, &mut owner);
     assert_eq!(list_member_ids(&owner), [0, 1], "S837");
 }
+
+/// Returns the round and the missing count of each text that `incoming` shows, while `lowest_pending_row` is unread.
+fn show_texts(incoming: &mut Incoming, lowest_pending_row: Option<u64>) -> Vec<(Round, u64)> {
+    let watermark = Watermark { round: 90, retention_rounds: 1000, lowest_pending_row, lowest_scheduled_row: None };
+    incoming.pass_earlier_membership(Some(watermark), 0);
+    let messages = incoming.poll_group_messages(Some(watermark)).0;
+    messages.iter().map(|message| (message.submission_round, message.missing_count)).collect()
+}
+
+fn receive_content(incoming: &mut Incoming, content: &CellContent) {
+    let arrival = Arrival { round: 90, row: content.payload.round };
+    incoming.handle_group_payload(content.payload.clone(), None, arrival, |_| Ok::<_, ()>(None)).unwrap();
+}
+
+/// A restart has lost all rows, and the writer's next cell has the floor of the predecessor, but not that text.
+#[test]
+fn text_with_a_masked_predecessor_waits_for_the_resend_of_that() {
+    let (mut owner, mut conversation, mut first) = add_member_after_text();
+    let mut incoming = Incoming::default();
+    receive_content(&mut incoming, &send_content(&mut owner, &mut conversation, 50));
+    assert_eq!(show_texts(&mut incoming, Some(30)), []);
+    incoming.handle_group_rollback(0);
+    let mut payload = Payload::default();
+    (payload.round, payload.floor) = (60, first.payload.floor);
+    receive_content(&mut incoming, &CellContent { payload, ..first.clone() });
+    assert_eq!(show_texts(&mut incoming, None), [], "the text precedes its predecessor");
+    first.payload.round = 61;
+    receive_content(&mut incoming, &first);
+    assert_eq!(show_texts(&mut incoming, None), [(61, 0), (50, 0)]);
+}
+
+/// The member has shown three texts of the original. The restored writer sends one before an addition, and one after it.
+#[test]
+fn text_of_a_restored_writer_waits_for_the_unread_row_of_its_masked_predecessor() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(76));
+    deliver_snapshots(&mut original);
+    let (mut restored, mut conversations) = (original.clone(), [Conversation::default(), Conversation::default()]);
+    let mut incoming = Incoming::default();
+    (20..23)
+        .for_each(|round| receive_content(&mut incoming, &send_content(&mut original, &mut conversations[0], round)));
+    assert_eq!(show_texts(&mut incoming, None).len(), 3);
+    let first = send_content(&mut restored, &mut conversations[1], 30);
+    apply_change(&mut restored, Change::Add { id: NEWCOMER, is_writer: true }, 40);
+    deliver_snapshots(&mut restored);
+    receive_content(&mut incoming, &send_content(&mut restored, &mut conversations[1], 50));
+    assert_eq!(show_texts(&mut incoming, Some(30)), [], "the text precedes its predecessor");
+    receive_content(&mut incoming, &first);
+    assert_eq!(show_texts(&mut incoming, None), [(30, 0), (50, 0)]);
+}
