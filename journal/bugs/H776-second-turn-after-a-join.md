@@ -17,4 +17,6 @@ The peak can now exceed every earlier membership. A former member that would rai
 covers four changes with 7 to 50 and 100 servers, with and without notices. The tester's script passes, in one run. `membership_changes_before_the_activation_give_the_states_of_0_4_0` shows that
 stored blocks replay: its digests come from the source of 0.4.0.
 
+Another model reviewed the rule, the replay and the changed tests by reading, and kept them.
+
 **Cost.** A server that returns as another leaves for good raises the peak by one for a day, so the floor can keep one more lost member.

@@ -26,7 +26,7 @@ Three of ten servers stop, one joins, and a fourth stops. The ledger is the same
 Of the 2,048 possible memberships, none suits both and the 7 before the change (`no_membership_suits_both_a_succession_during_a_turn_of_ten_and_a_turn_after_losses`). No block can correct it afterwards, since
 the change stops the ledger. 0.4.0 survives the second case, and [H774](H774-lost-member-displaces-a-sleeper.md)'s test requires that, so the rule keeps the fourth.
 
-In general, let 0.3 of the peak stop, J join and J stop, and let the ledger keep a of the first and k of the last. The first case needs a > 0.2 + 2k, and the second J < 7/30 + k/3 - 2a/3. So J < 0.1 - k.
+In general, let 0.3 of the peak stop, J join and J stop, and let the ledger keep a of the first and k of the last. The first case needs a > 0.2 + 2k, and the second J < 7/30 + k/3 - 2a/3. So J < 0.1 - k. Another model has checked both arguments.
 
 A quorum of 7 among all 11 would serve both, but two such quorums share only t + 1 servers. A reviewing model rejected that for [H481](H481-upgrade-after-departures.md), since one lost disk could then fork the ledger.
 A successor in its predecessor's [slot](../../docs/volunteer.md#replace-or-move-a-server) tells the ledger which server has left, and has no such limit.

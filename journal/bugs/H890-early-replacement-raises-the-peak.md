@@ -13,4 +13,6 @@ It now considers only the joins below the peak. Replacing a larger part can stil
 
 **Tests.** `replacements_leave_no_lost_member_even_if_they_join_before_it_has_missed_a_commit` covers 7 to 50 servers and every loss of up to 30%, and `replacement_of_3_of_19_servers_keeps_the_threshold` the second lead.
 
+A reviewing model showed that a newcomer which was replaced in turn counted for the commits before its join. It now counts for none (`replacement_of_a_lost_replacement_…`).
+
 **Cost.** None.

@@ -248,14 +248,16 @@ impl LedgerState {
     }
 
     pub(super) fn add_member(&mut self, server: &ServerAdmission) {
-        let replaced = self.select_replaced_member(server);
-        if self.rules >= Rules::V5 {
-            let recent = replaced.filter(|id| !self.members[id].is_silent());
-            let changed = recent.into_iter().chain(self.is_new_server(server).then(|| server.get_id()));
-            self.member_peak.change_stages.remove(&server.get_id());
-            self.member_peak.change_stages.extend(changed.map(|id| (id, self.stage)));
+        match self.select_replaced_member(server) {
+            Some(id) if self.rules >= Rules::V5 && !self.members[&id].is_silent() => self.remove_recent_member(id),
+            replaced => self.remove_members(|id, _| Some(id) == replaced),
         }
-        self.remove_members(|id, _| Some(id) == replaced);
+        if self.rules >= Rules::V5 {
+            match self.is_new_server(server) {
+                true => self.member_peak.change_stages.insert(server.get_id(), self.stage),
+                false => self.member_peak.change_stages.remove(&server.get_id()),
+            };
+        }
         if !self.is_returning_holder(server) {
             self.row_holders.repaired_servers.remove(server.get_id());
         }
@@ -267,10 +269,22 @@ impl LedgerState {
         self.threshold = self.threshold.max(get_threshold(self.members.len()));
     }
 
+    /// Removes a member that still counts toward the peak. A newcomer does not, since it would count for commits before its join.
+    fn remove_recent_member(&mut self, removed_id: ServerId) {
+        let is_newcomer = self.rules >= Rules::V5 && self.member_peak.change_stages.contains_key(&removed_id);
+        self.remove_members(|id, _| id == removed_id);
+        if !is_newcomer {
+            self.member_peak.change_stages.insert(removed_id, self.stage);
+        }
+    }
+
     /// Moves the members that satisfy `predicate` to the departed servers. The threshold stays.
     pub(super) fn remove_members(&mut self, predicate: impl Fn(ServerId, &Member) -> bool) {
         for (id, member) in Vec::from_iter(self.members.extract_if(.., |&id, member| predicate(id, member))) {
             self.record_former_grant(&member);
+            if self.rules >= Rules::V5 {
+                self.member_peak.change_stages.remove(&id);
+            }
             self.reencoding.complete_members.remove(id);
             self.row_holders.reports.remove(&id);
             if self.slots.assignments.contains_key(&id) {
@@ -308,8 +322,7 @@ impl LedgerState {
             && 5 * self.get_active_members().len() < 4 * self.members.len()
             && self.count_members_above_floor() > 0
         {
-            self.member_peak.change_stages.insert(departure.server, self.stage);
-            self.remove_members(|id, _| id == departure.server);
+            self.remove_recent_member(departure.server);
         }
     }
 

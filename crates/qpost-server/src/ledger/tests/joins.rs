@@ -231,7 +231,7 @@ fn no_membership_suits_both_a_succession_during_a_turn_of_ten_and_a_turn_after_l
     }
 }
 
-/// A ledger on which only the rules of the floor delay a join.
+/// A ledger on which only the rules of the floor delay a new server. A former member waits for every rule.
 #[derive(Clone)]
 struct FloorModel<'a> {
     state: LedgerState,
@@ -261,7 +261,9 @@ impl<'a> FloorModel<'a> {
         for _ in 0..commit_count {
             for id in running.difference(&self.state.get_member_set()).iter() {
                 let server = &self.admissions[usize::from(id.0)];
-                if self.state.check_join(server) != Err(Refusal::JoinDelayed) {
+                let (result, is_new) =
+                    (self.state.check_join(server), !self.state.departures.servers.contains_key(&id));
+                if result.is_ok() || (is_new && result != Err(Refusal::JoinDelayed)) {
                     self.state.add_member(server);
                 }
             }
@@ -345,6 +347,17 @@ fn replacements_leave_no_lost_member_even_if_they_join_before_it_has_missed_a_co
             assert_eq!(model.state.get_member_set(), running, "case is {:?}", (server_count, lost_count, delay));
         }
     }
+}
+
+#[test]
+fn replacement_of_a_lost_replacement_does_not_raise_the_peak() {
+    let admissions = create_admissions();
+    let mut model = FloorModel::new(10, &admissions, false);
+    model.run_commits(1, &create_set(1..10));
+    model.state.add_member(&admissions[11]);
+    model.run_commits(1, &create_set(1..10));
+    model.run_commits(8, &create_set(1..11));
+    assert_eq!((model.state.get_member_set(), model.state.get_peak_member_count()), (create_set(1..11), 10));
 }
 
 #[test]
