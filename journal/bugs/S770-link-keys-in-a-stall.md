@@ -10,13 +10,14 @@ disks, and 6 are down for 3 rounds of a stall. The key is then erased, and a sav
 
 **Not built.** Members could forward whole graded shares in every eighth round of a stall, so that false claims fail. That multiplies the batches by 2 to 7 when the backlog is largest, and does not help with absent members.
 
-**No rule of erasure fixes it.** Let a stall outlast an epoch, with 50 servers or more, and let one honest member m of a client's committee be down.
+**No rule of erasure fixes it for an offline client.** Let a stall outlast an epoch, with 50 servers or more, and let one honest member m of a client's committee be down. The client goes offline after its last upload.
 
-1. In one run, m and 10 Byzantine members have acknowledged a submission of that client, which reached no other member. It is saved, and must arrive if m returns within a retention period. The 10 list nothing.
+1. In one run, m and 10 Byzantine members have acknowledged a submission of that client, whose gateway is one of the 10, and of which nothing reached the other members. It is saved, and must arrive if m returns within a retention period. The 10 list nothing.
 2. In another, that upload has reached nobody.
 3. The running honest servers get the same messages in both, since m has forwarded nothing. They need an input quorum of link keys in the first, so they keep as many in the second.
 
-From 25 servers on, the same holds for 11 - t absent members. Only a key per submission would let them keep less: they could erase those of the delivered ones. Every pad and MAC now derives from the link key itself, and saved
+From 25 servers on, the same holds for 11 - t absent members. Another model has checked that, and added the premises on the client and the gateway. An online client could tell the holders that it has no saved submission left,
+which was not built. A key per submission would also let them keep less: they could erase those of the delivered ones. Every pad and MAC now derives from the link key itself, and saved
 submissions of 0.4.0 must still open, so that takes a second derivation and a mark in each epoch. It was not built.
 
 **Test.** `stall_keeps_no_link_key_for_one_absent_member` is expected to fail.

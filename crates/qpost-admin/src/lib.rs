@@ -38,4 +38,5 @@ pub use revocation_key::RevocationKey;
 pub use signal::{SignalListener, listen_for_shutdown};
 pub use token::{
     ServerToken, Token, check_invitation_expiry, decode_token, encode_token, load_server_token, load_token,
+    load_token_text,
 };

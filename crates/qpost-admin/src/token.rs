@@ -196,6 +196,11 @@ pub fn load_token<T: Token>(argument: &str) -> Result<T, AdminError> {
     load_argument(argument, parse_token)
 }
 
+/// Returns the text that [`load_token`] would parse for `argument`.
+pub fn load_token_text(argument: &str) -> Result<String, AdminError> {
+    load_argument(argument, |text| Ok(text.to_owned()))
+}
+
 /// A token from which a server is initialized.
 pub enum ServerToken {
     /// Admits one server, once.

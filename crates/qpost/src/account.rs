@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{ArgMatches, Command};
 use nix::unistd::{Gid, Uid, User, setgid, setuid};
-use qpost_admin::ORGANIZER_KEY_FILE;
+use qpost_admin::{ORGANIZER_KEY_FILE, load_token_text};
 use qpost_client::IDENTITY_FILE;
 use qpost_protocol::codec::TOKEN_PREFIX;
 
@@ -23,9 +23,14 @@ pub fn find_directory<'a>(command: &Command, matches: &'a ArgMatches) -> Option<
     }
 }
 
-/// Replaces `argument` by the content of the file that it names, if that has a token.
-fn inline_token_file(argument: &mut String) {
-    let text = Path::new(argument).is_file().then(|| std::fs::read_to_string(&argument).ok()).flatten();
+/// Replaces `argument` by the content of the file that it names, if that has a token. The account `user_id` must own no part of
+/// the path, since it could otherwise redirect that to another secret of root.
+fn inline_token_file(argument: &mut String, user_id: u32) {
+    let is_foreign = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.uid() != user_id);
+    let paths = [std::path::absolute(&argument), Path::new(argument).canonicalize()];
+    let is_trusted =
+        paths.iter().all(|path| path.as_ref().is_ok_and(|path| path.is_file() && path.ancestors().all(is_foreign)));
+    let text = is_trusted.then(|| load_token_text(argument).ok()).flatten();
     if let Some(text) = text.filter(|text| text.contains(TOKEN_PREFIX)) {
         *argument = text;
     }
@@ -39,7 +44,7 @@ pub fn run_as_owner(directory: &Path, mut cli: Cli) -> Result<()> {
         return run_command(cli);
     };
     // A token is secret, so only root may be able to read its file.
-    cli.find_token_argument().into_iter().for_each(inline_token_file);
+    cli.find_token_argument().into_iter().for_each(|argument| inline_token_file(argument, metadata.uid()));
     let user_id = Uid::from_raw(metadata.uid());
     let user = User::from_uid(user_id).ok().flatten();
     let group_id = user.as_ref().map_or(Gid::from_raw(metadata.gid()), |user| user.gid);

@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use crate::support::{run_qpost, run_successfully};
+use crate::support::{assert_failure, run_qpost, run_successfully};
 use crate::text_input::create_stopped_client;
 
 const OTHER_USER_ID: u32 = 4242;
@@ -42,4 +42,12 @@ fn token_files_that_only_root_can_read_set_up_the_directory_of_another_account()
     run_qpost(root, "server set-address --dir server --address 127.0.0.1:2 grant.txt");
     let owner_ids = ["server", "server/identity.key"].map(|name| root.join(name).metadata().unwrap().uid());
     assert_eq!(owner_ids[0], owner_ids[1]);
+    if owner_ids[0] == OTHER_USER_ID {
+        std::os::unix::fs::symlink("../grant.txt", root.join("server/grant.txt")).unwrap();
+        assert_failure(
+            root,
+            "server set-address --dir server --address 127.0.0.1:3 server/grant.txt",
+            "Permission denied",
+        );
+    }
 }

@@ -112,8 +112,9 @@ pub fn revoke_online(key: &str, names: &[String], members: Option<PathBuf>) -> R
     let result = run_interruptibly(key.revoke_clients(&environment, names)).and_then(|file| submit_file(&file));
     // The organizer imports this file before it invites a name again. A command that fails for one name can have revoked others.
     if members.is_some() && result.as_ref().err().is_none_or(|error| !error.is::<Interruption>()) {
-        let mut monitor = Monitor::open(create_diskless_environment(), key.credential, members)?;
-        if let Err(error) = run_interruptibly(monitor.query_health()) {
+        let update_file =
+            async { Monitor::open(create_diskless_environment(), key.credential, members)?.query_health().await };
+        if let Err(error) = run_interruptibly(update_file) {
             print_remark(format!(
                 "warning: the members file may lack a revocation ({error}): run `qpost network status` with it"
             ));
