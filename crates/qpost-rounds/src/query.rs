@@ -64,7 +64,10 @@ pub struct ServerQuery<'a> {
     pub uncounted_refusal: Option<Refusal>,
     /// Whether each timeout doubles the running requests, because most candidates may have left.
     pub has_exponential_hedging: bool,
-    pub has_response: bool,
+    /// How long the query waits for the last servers once it has contacted all, and most have sent a response.
+    pub straggler_timeout: Option<Duration>,
+    contacted_count: usize,
+    response_count: usize,
     last_error: Option<String>,
 }
 
@@ -74,7 +77,7 @@ impl<'a> ServerQuery<'a> {
         let mut candidates: Vec<Endpoint> = bootstrap.iter().rev().cloned().collect();
         candidates.extend(view.into_iter().flat_map(|view| sample_holders(session, view, MAX_CANDIDATES)));
         let hedge_delay = view.map_or(MAX_HEDGE_DELAY, |view| view.get_parameters().get_round_duration() / 6);
-        let (running, refusals, has_response, last_error) = Default::default();
+        let (running, refusals, last_error) = Default::default();
         Self {
             session,
             request: encode(request),
@@ -86,7 +89,9 @@ impl<'a> ServerQuery<'a> {
             max_refusal_count: MAX_REFUSALS,
             uncounted_refusal: None,
             has_exponential_hedging: false,
-            has_response,
+            straggler_timeout: None,
+            contacted_count: 0,
+            response_count: 0,
             last_error,
         }
     }
@@ -109,14 +114,20 @@ impl<'a> ServerQuery<'a> {
     /// Contacts the next `count` servers at once.
     pub fn start_requests(&mut self, count: usize) {
         for endpoint in self.candidates.drain(self.candidates.len().saturating_sub(count)..) {
+            self.contacted_count += 1;
             self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
         }
+    }
+
+    /// Returns whether a server has sent a response that is not a refusal.
+    pub fn has_response(&self) -> bool {
+        self.response_count > 0
     }
 
     /// Describes why a finished query without refusals has found no epoch.
     pub fn describe_failure(&self) -> String {
         match &self.last_error {
-            _ if self.has_response => "no server has a newer epoch".to_owned(),
+            _ if self.has_response() => "no server has a newer epoch".to_owned(),
             Some(error) => {
                 let cause = error.split(" (os error ").next().unwrap_or_default();
                 format!("no server answers ({cause}); either they have stopped, or this device is offline")
@@ -132,7 +143,10 @@ impl<'a> ServerQuery<'a> {
         {
             self.start_requests(1);
             let result = match self.candidates.is_empty() {
-                true => self.running.next().await,
+                true => match self.straggler_timeout.filter(|_| 2 * self.response_count > self.contacted_count) {
+                    Some(timeout) => limit_idle_time(self.session, timeout, self.running.next()).await.ok()?,
+                    None => self.running.next().await,
+                },
                 false => match limit_idle_time(self.session, self.hedge_delay, self.running.next()).await {
                     Ok(result) => result,
                     Err(_) => {
@@ -146,7 +160,7 @@ impl<'a> ServerQuery<'a> {
             match result? {
                 Ok(Exchange { response: Response::Refused(refusal), .. }) => self.refusals.push(refusal),
                 Ok(exchange) => {
-                    self.has_response = true;
+                    self.response_count += 1;
                     return Some(exchange);
                 }
                 Err((address, error)) => {

@@ -255,6 +255,8 @@ impl Synchronizer<'_> {
             // Former members answer so, and the known epoch may consist of them.
             query.uncounted_refusal = Some(Refusal::Unavailable);
             query.has_exponential_hedging = std::mem::take(&mut self.is_first_query) || self.is_view_expired();
+            // The others may have the epoch by the next round, and a slow server must not delay that query.
+            query.straggler_timeout = self.get_view().map(|view| view.get_parameters().get_round_duration() / 2);
             drop(bootstrap);
             page_source.take().into_iter().for_each(|endpoint| query.prefer_server(endpoint));
             let mut rejection = None;
@@ -293,11 +295,11 @@ impl Synchronizer<'_> {
                     continue 'pages;
                 }
             }
-            if query.refusals.is_empty() && !query.has_response {
+            if query.refusals.is_empty() && !query.has_response() {
                 // A restart may have discarded the block that admitted this client.
                 self.session.is_admitted.store(false, Ordering::Relaxed);
             }
-            while (!query.has_response || self.is_view_expired())
+            while (!query.has_response() || self.is_view_expired())
                 && let Some(address) = query.undiscovered_addresses.pop_first()
             {
                 if tried_addresses.insert(address.clone())

@@ -12,7 +12,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
 use qpost_protocol::ServerId;
+use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::parameters::COMMITTEE_SIZE;
+use qpost_protocol::wire::Response;
 use qpost_runtime::{Environment, Listener, Reader, Sockets, Stream};
 use qpost_server::{Observer, Phase};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -95,6 +97,78 @@ fn client_without_answers_keeps_one_committee_open_and_downloads_no_known_epoch(
 
     cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
     cluster.assert_all_read(6);
+}
+
+/// Its connections to server 9 complete their handshake, and then receive nothing.
+struct StallingSockets(Arc<dyn Sockets>);
+
+impl Sockets for StallingSockets {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        Box::pin(async move {
+            let mut stream = self.0.connect(address).await?;
+            if address.starts_with("server9:") {
+                stream.reader =
+                    Box::new(StallingReader { reader: stream.reader, has_received: false, is_stalled: false });
+            }
+            Ok(stream)
+        })
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        self.0.listen(address)
+    }
+}
+
+/// Passes on only the first burst of bytes.
+struct StallingReader {
+    reader: Reader,
+    has_received: bool,
+    is_stalled: bool,
+}
+
+impl AsyncRead for StallingReader {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let result =
+            if self.is_stalled { Poll::Pending } else { Pin::new(&mut self.reader).poll_read(context, buffer) };
+        self.is_stalled = self.has_received && result.is_pending();
+        self.has_received |= result.is_ready();
+        result
+    }
+}
+
+/// Replaces each response to a request for the epoch by one that the client ignores.
+struct EpochEraser;
+
+impl Observer for EpochEraser {
+    fn intercept_response(&self, _: &str, payload: &mut Vec<u8>) {
+        if matches!(decode(payload), Ok(Response::Epoch { .. } | Response::EpochUnchanged(_))) {
+            *payload = encode(&Response::OrderApplied);
+        }
+    }
+}
+
+/// No server has the next epoch when the client first asks for it.
+#[test]
+fn slow_server_does_not_delay_the_next_query_for_an_epoch() {
+    let mut cluster = Cluster::start_network(1, 10, ParameterChanges { epoch_rounds: Some(6), ..Default::default() });
+    cluster.restart_client_with(0, |environment| Environment {
+        sockets: Arc::new(StallingSockets(environment.sockets)),
+        ..environment
+    });
+    cluster.run_rounds(1);
+    let first_epoch = cluster.get_status(0).epoch;
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(EpochEraser)));
+    cluster.wait_for_status(0, 8, |status| status.epoch > first_epoch);
+    cluster.run_rounds(2);
+    let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
+    let epochs = [0, 2].map(|round_count| {
+        cluster.run_rounds(round_count);
+        cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+        let client = client.clone();
+        let status = cluster.simulation.run_task(host, ROUND, |_| async move { client.get_status().await });
+        status.unwrap().unwrap().network.unwrap().epoch
+    });
+    assert_eq!(epochs, [Some(first_epoch), Some(first_epoch + 1)]);
 }
 
 /// Counts the bytes of the shares of rows that a server sends.
