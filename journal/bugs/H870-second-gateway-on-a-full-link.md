@@ -5,7 +5,7 @@
 **Cause.** For 4 rounds after its link had deferred a reply, a server dropped the second copy of each fetch, whatever capacity it had by then. A Byzantine first
 gateway could thus withhold the mailbox and the polls of a client that had added a second one.
 
-**Fix.** That rule is gone, so servers keep the same second copies as in 0.4.0. They send mailboxes to both gateways at once, and poll replies to the second ones after all first ones of the same tier.
+**Fix.** That rule is gone, so servers keep the same second copies as in 0.4.0. They send mailboxes to both gateways at once, and poll replies to the second ones whenever no first copy waits, also while the next slice is scanned.
 A second copy is thus deferred only if the link has no time left for it, like any other reply.
 
 The table has the clients with an answered fetch in 14 rounds, of 168, with 10 servers, 24 mailboxes and seeds 1 to 3.
@@ -23,7 +23,8 @@ Late replies make every client add a second gateway, so the order of 0.4.0 loses
 **Cost.** That of the table. On a link that cannot carry all first copies, no second gateway gets a poll reply.
 
 **Review.** Another model read the fix, and found no dependence on mail. In the first version, the second copies of one slice preceded the first ones of the next slice and the long scans,
-and deferring only second copies marked the link as full. Both are corrected, without a test of their own.
+and deferring only second copies marked the link as full. The second version held them back until the last slice, and lost them if that was abandoned. All three are corrected,
+without tests of their own. The table is from the second version.
 
 ## A late reply of exactly a quorum
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 
 use qpost_protocol::codec::encode;
+use qpost_protocol::schedule::SLOW_POLL_ABORT_TIME;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::time::{Instant, timeout};
 
@@ -123,15 +124,16 @@ impl Attempt<'_> {
         // Servers that a manifest omits enter the retry without knowing whether this attempt has failed.
         let is_participant = |id| self.participants.get().is_none_or(|servers| servers.contains(id));
         let next = wait_for_peer_attempt(self.driver, self.id.get_successor(), is_participant).await;
-        // The retry of the polls has a deadline, beyond which Byzantine servers could keep the others in this attempt.
-        if self.driver.topic == Topic::Poll && next.round == self.id.round {
-            return next;
+        let count_remaining =
+            |state: &InboxState| self.find_ready_servers(state).iter().filter(|&id| is_participant(id)).count();
+        // Byzantine servers could otherwise keep the others in this attempt until a retry of the polls is too late.
+        let is_poll_retry = self.driver.topic == Topic::Poll && next.round == self.id.round;
+        tokio::select! {
+            biased;
+            () = self.wait_for_value(|state| (count_remaining(state) < self.quorum).then_some(())) => {}
+            () = self.context.sleep_until_round_time(self.id.round + 1, SLOW_POLL_ABORT_TIME), if is_poll_retry => {}
         }
-        self.wait_for_value(|state| {
-            let remaining_count = self.find_ready_servers(state).iter().filter(|&id| is_participant(id)).count();
-            (remaining_count < self.quorum).then_some(next)
-        })
-        .await
+        next
     }
 
     /// Completes once so many servers have left for a later attempt that the others are no quorum. Those can be too few

@@ -3,11 +3,12 @@
 //! Windows are scanned and answered in *tiers* of increasing length, so that no fetch waits for a much longer one. Long
 //! windows can take most of a round. They use only idle processor time, and are abandoned once a reply would be too late.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use qpost_field::Fp;
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::poll::get_answer_rank;
@@ -84,9 +85,10 @@ fn send_poll_shares<'a>(
     send_reply_shares(polls, scan.opened.round, ReplyKind::Polls(scan.format), Some(&scan.rank), shares)
 }
 
-/// Sends the replies of one tier in their order, as fast as the link takes them, and defers those that are left at `end_time`.
+/// Sends the replies of the short or the long windows in their order, as fast as the link takes them, and defers those that are left at `end_time`.
 ///
-/// Late replies make every client add a second gateway. Its copies come last, so that they displace no reply to another client.
+/// Late replies make every client add a second gateway. Its copies leave only while no first copy waits, so that they displace no
+/// reply to another client.
 struct PacedSender<'a> {
     polls: &'a Polls,
     scan: &'a Arc<Scan>,
@@ -94,7 +96,8 @@ struct PacedSender<'a> {
     end_time: f64,
     max_burst_bytes: usize,
     window: ReplyWindow,
-    second_shares: Vec<PollShare<'a>>,
+    /// Those for the first gateways, and those for the second ones.
+    unsent_shares: [VecDeque<PollShare<'a>>; 2],
 }
 
 impl<'a> PacedSender<'a> {
@@ -104,39 +107,39 @@ impl<'a> PacedSender<'a> {
         let max_burst_bytes = (round_bytes / REPLY_BURSTS_PER_ROUND).ceil() as usize;
         // Half of the members exceed the Byzantine ones together with those that may be slow.
         let window = ReplyWindow::new(max_burst_bytes, context.get_view().state.members.len() / 2);
-        Self { polls, scan, end_time, max_burst_bytes, window, second_shares: Vec::new() }
+        Self { polls, scan, end_time, max_burst_bytes, window, unsent_shares: Default::default() }
     }
 
     /// Sends `shares` to the first gateways, and keeps their copies for [`Self::send_second_shares`].
     async fn send_first_shares(&mut self, shares: impl Iterator<Item = (ClientId, Option<Vec<Fp>>)>) {
-        let [first_shares, mut second_shares] = self.scan.opened.attach_fetches(shares);
-        self.second_shares.append(&mut second_shares);
-        if let deferred_count @ 1.. = self.send_shares(first_shares).await {
+        let new_shares = self.scan.opened.attach_fetches(shares);
+        self.unsent_shares.iter_mut().zip(new_shares).for_each(|(unsent, shares)| unsent.extend(shares));
+        if let deferred_count @ 1.. = self.send_shares(0).await {
             let round = self.scan.opened.round;
             tracing::warn!(round, "deferring {deferred_count} fetches: the link is too slow");
             self.polls.scan_capacity.lock().full_link_round = Some(round);
         }
     }
 
-    async fn send_second_shares(mut self) {
-        let shares = std::mem::take(&mut self.second_shares);
-        self.send_shares(shares).await;
+    /// If it is cancelled, the next call continues with the remaining shares.
+    async fn send_second_shares(&mut self) {
+        self.send_shares(1).await;
     }
 
-    /// Returns how many of `shares` it has deferred.
-    async fn send_shares(&mut self, shares: Vec<PollShare<'a>>) -> usize {
-        let mut shares = shares.into_iter().peekable();
-        while shares.peek().is_some() && self.wait_for_space().await {
+    /// Empties `unsent_shares[gateway_index]`, and returns how many of those shares it has deferred.
+    async fn send_shares(&mut self, gateway_index: usize) -> usize {
+        while !self.unsent_shares[gateway_index].is_empty() && self.wait_for_space().await {
             let mut burst_bytes = 0;
             let burst = std::iter::from_fn(|| {
-                let (fetch, share) = shares.next_if(|_| burst_bytes < self.max_burst_bytes)?;
+                let (fetch, share) =
+                    self.unsent_shares[gateway_index].pop_front_if(|_| burst_bytes < self.max_burst_bytes)?;
                 burst_bytes += share.as_deref().map_or(0, size_of_val);
                 Some((fetch, share))
             });
             let sent = send_poll_shares(self.polls, self.scan, burst);
             sent.into_iter().for_each(|(gateway, byte_count)| self.window.record_reply(gateway, byte_count));
         }
-        let fetches = Vec::from_iter(shares.map(|(fetch, _)| fetch));
+        let fetches = Vec::from_iter(self.unsent_shares[gateway_index].drain(..).map(|(fetch, _)| fetch));
         let clients = Vec::from_iter(fetches.iter().map(|fetch| fetch.get_client()));
         self.polls.record_overload(self.scan.opened.round, &clients);
         send_poll_shares(self.polls, self.scan, fetches.into_iter().map(|fetch| (fetch, None)));
@@ -189,6 +192,7 @@ async fn answer_slice(sender: &mut PacedSender<'_>, (tier, clients): (u32, &[Cli
         // No client waits any longer, and the scan would delay the polls of a further round.
         () = polls.context.sleep_until_round_time(round + REPLY_ROUNDS, end_time) => None,
         replies = run_scan => Some(replies),
+        never = sender.send_second_shares().then(|()| std::future::pending::<Infallible>()) => match never {},
     };
     if tier == 0 {
         let factor = if replies.is_some() { 1 } else { ABANDONED_SCAN_FACTOR };
@@ -264,19 +268,19 @@ pub async fn run_long_scans(polls: &Polls) -> Infallible {
         let Some(scan) = polls.next_long_scan.send_replace(None) else { continue };
         let is_replacement =
             |next: &Option<Arc<Scan>>| next.as_ref().is_some_and(|next| next.opened.round == scan.opened.round);
-        for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
-            let clients = list_tier_clients(&scan, tier);
-            let answer_tier = async {
-                let mut sender = PacedSender::new(polls, &scan, LONG_SCAN_END_TIME);
-                let is_finished = answer_slice(&mut sender, (tier, &clients), LONG_SCAN_END_TIME).await;
-                sender.send_second_shares().await;
-                is_finished
-            };
-            tokio::select! {
-                biased;
-                _ = next_scan.wait_for(is_replacement) => break,
-                is_finished = answer_tier => if !is_finished { break },
+        let answer_tiers = async {
+            let mut sender = PacedSender::new(polls, &scan, LONG_SCAN_END_TIME);
+            for tier in BTreeSet::from_iter(scan.plan.get_fetches().iter().map(get_tier)).split_off(&1) {
+                if !answer_slice(&mut sender, (tier, &list_tier_clients(&scan, tier)), LONG_SCAN_END_TIME).await {
+                    break;
+                }
             }
+            sender.send_second_shares().await;
+        };
+        tokio::select! {
+            biased;
+            _ = next_scan.wait_for(is_replacement) => {}
+            () = answer_tiers => {}
         }
     }
 }
