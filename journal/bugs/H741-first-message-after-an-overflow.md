@@ -13,3 +13,10 @@ later cells were known. Another model reviewed it without an objection.
 **Test.** `cell_of_a_sender_that_is_still_searched_waits_only_for_the_rows_before_its_third_later_cell`. The run on real processes was not repeated.
 
 **Cost.** None.
+
+## What remains
+
+The bound is computed once, when the first cell is read. If fewer than three later cells are known by then, the message still waits for all that its sender's search finds.
+`first_cell_after_an_overflow_waits_for_no_cell_of_a_later_commit` is expected to fail: with 8 cells in 3 days away, the bound includes an unread cell of a much later commit in 4 of 12 seeds.
+It checks the bound, and not the display, which waits only for the cells that the ordinary window covers. With 26 cells in 30 rounds, none of 40 seeds of that test's set-up showed it. No further fix was built. A complete one would store each message's own row and submission round, and compute the bound when it is shown.
+

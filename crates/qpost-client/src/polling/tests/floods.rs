@@ -5,6 +5,7 @@ use qpost_protocol::{ClientId, ClientSet};
 
 use super::model::*;
 use crate::MailboxHealth;
+use crate::polling::CellKey;
 use crate::polling::backlog::MAX_PENDING_CELLS;
 
 const SENDER: u32 = 4000;
@@ -45,6 +46,23 @@ fn residual_names_a_single_cell_and_pages_name_several() {
             round_count <= max_round_count,
             "{round_count} rounds for {cell_count} cells and {flooder_count} flooders"
         );
+    }
+}
+
+/// The first message since a sender's start waits for the cells up to `find_last_commit_row`, as of the time at which it is read.
+#[test]
+#[should_panic(expected = "H741")]
+fn first_cell_after_an_overflow_waits_for_no_cell_of_a_later_commit() {
+    for seed in 0..12 {
+        let mut model = return_after_flood(3 * DAY_ROUNDS, &list_flooders(1), 8, seed);
+        let key = CellKey { position: *model.unread.first().unwrap(), sender: Some(ClientId(SENDER)) };
+        let mut last_row = 0;
+        while model.unread.contains(&key.position) {
+            last_row = model.backlog.find_last_commit_row(key, |sender| sender == ClientId(SENDER));
+            model.run_round(0);
+        }
+        let awaited_count = model.unread.iter().filter(|position| position.row <= last_row).count();
+        assert!(awaited_count == 0, "H741: awaited_count is {awaited_count} with seed {seed}");
     }
 }
 
