@@ -136,6 +136,18 @@ The steps of the polls wait in the links' own queues, for up to 6 s each. Two th
 also arrive at one gateway together, and take 3 s of a downlink that the dealings already fill. A fixed rate was not kept: a network that declares too little would stay overloaded for good. What is left to try is
 a rate control for each peer, with the delay that the receiver measures sent back in its records.
 
+A further attempt let the pacer remember a queue: for 4 rounds after one, a backlog does not raise the rate. The table has the rounds from 10 to 21 with an answered fetch, of 12, with seeds 1 and 2.
+
+| change | rounds |
+|---|---|
+| None | 2, 3 |
+| That memory | 5, 4 |
+| The same, and one reply in the queue at a time | 7, 7 |
+| The same, and polls at the highest priority | 8, 7 |
+| The same, and no second gateway | 8, 9 |
+
+None answers every round. The priority also delayed a commit in some runs, and nothing was measured on real links, so none was kept.
+
 No rule can commit cells in every round of any overload. Each commit refreshes all mailboxes and shuffles a cell of every online one, and those bytes alone can exceed a round.
 
 The runs with 1,000 servers were not repeated.

@@ -203,7 +203,7 @@ instead of 1,271.
 
 **Tests.** `none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients`, which was expected to fail, the same with 3,000,
 `burst_of_one_commit_is_located_by_samples_after_3_days_among_50000_clients` and `consecutive_gaps_keep_their_sums_when_they_are_merged`. The tests in
-the files `partitions.rs` of `qpost-mpc` and `qpost-server` force partitions on small networks. No network with partitions has run on real processes.
+the files `partitions.rs` of `qpost-mpc` and `qpost-server` force partitions on small networks. [One network](#partitions-on-real-processes) has run them on real processes.
 
 **Cost.** It is calculated by `qpost plan`. Networks of up to 6,552 clients, and those with too few servers, pay and gain nothing. The others store and fsync seven times the shares of the
 mailboxes, which is 10 MB per server with 1,000 servers and 50,000 clients. A client's backlog grows by 35 KB per mailbox.
@@ -253,3 +253,18 @@ Another model reviewed the change and that test without an objection.
 
 **Cost.** By `qpost plan`, a server of the reference network sends 24.3 MB per round instead of 23.1 once its dropbox is full, and its long scans take half as
 much time again. The costs of the partitions above precede this change.
+
+## Partitions on real processes
+
+A model ran the smallest network that has them, with 75 servers and 6,553 mailboxes, on loopback. It used a development build on about 6 shared cores, and four clients with one mailbox each.
+
+| run | healthy | after 22 servers were killed |
+|---|---|---|
+| Rounds of 60 s, declared uplinks of 1 Gbit/s | Four texts were read after 2.5 to 3.5 rounds. | Four were read after 3.5 to 4.5 rounds. A shuffle took about two rounds. |
+| Rounds of 40 s, the default uplink | Every second round committed, and four texts took 5.8 to 6.8 rounds. | One commit followed. The script then ended the run for lack of memory, before any read. |
+
+Each ran once. No mailbox overflowed, so clients decoded replies with partitions, but subtracted none from an overflow. That still has tests only in the model.
+
+**Cost in an outage.** A server's stored result grew from 18 MB to 58 MB, which means 4 lanes instead of 13, and all processes together from 28 GB to 58 GB. By calculation, each survivor then deals 760 MB per shuffle
+for the mailboxes, instead of 110 MB without partitions. That exceeds the 627 MiB by which orders limit the capacity, since `derive_capacity_limit` counts one partition. A restart with 74 servers, t = 20 and 7,000 mailboxes
+needs a calculated 500 MB, with the 6 lanes that a shuffle has there. Merging the partitions in an outage would avoid that cost. It was not built, since every absent client would then lose what they prevent from expiring.
