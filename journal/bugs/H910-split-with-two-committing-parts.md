@@ -17,3 +17,6 @@ A reviewing model found two faults in the first version, both corrected. It omit
 **Test.** `second_attempt_restarts_a_split_network_whose_parts_both_commit` failed before. The finder's script passes.
 
 **Cost.** Such a restart has fewer founders, so it may need a lower t, and keeps only the rows that the selected part holds. `restart sign` says both.
+
+A second review found that half of the surveyed servers of the other part can be a single Byzantine one, and that the default choice of a part still counts the
+rows of the omitted servers. Neither was reproduced or changed.

@@ -306,7 +306,7 @@ impl Submission<'_> {
                 (2 * uninformed_count <= committing_servers.len()).then_some(()).ok_or_else(|| {
                     AdminError::Unavailable(format!(
                         "the restart is in effect, but {uninformed_count} of {} servers of the other part have not stored it, and \
-                         may still deliver mail that is later discarded; submit the order again once they are reachable",
+                         may still deliver mail that is later discarded; submit the order again, unless they have stopped",
                         committing_servers.len()
                     ))
                 })

@@ -91,6 +91,8 @@ pub enum JoinError {
     Superseded,
     #[error("the restarted network is stalled, so this server keeps the rows of its own ledger")]
     LineageStalled,
+    #[error("the restarted network has no certificate yet, so this server keeps the rows of its own ledger")]
+    LineageUncertified,
     #[error("cannot store the chain of signer sets: {0}")]
     Storage(#[from] Box<ServerError>),
 }

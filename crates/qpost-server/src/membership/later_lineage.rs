@@ -26,14 +26,19 @@ pub(super) async fn connect_to_current_peer(
     Ok((peer, lineage))
 }
 
-/// Returns whether `new` may replace this server's ledger. The next restart may need the rows that `new` lacks, so they are
+/// Fails unless `new` may replace this server's ledger. The next restart may need the rows that `new` lacks, so they are
 /// given up only for a lineage that runs, or that has run and counts this server as a member.
-fn is_replacement_allowed(context: &Context, own: &LedgerState, new: &LedgerState) -> bool {
+fn check_replacement(context: &Context, own: &LedgerState, new: &LedgerState) -> Result<(), JoinError> {
     let changes = own.restarts.ancestry.row_writers.find_changes(&new.restarts.ancestry.row_writers);
     let round = new.get_parameters().get_round_at(context.environment.clock.get_unix_millis());
     let is_running = round.saturating_sub(new.round) <= MAX_STALLED_ROUNDS;
-    changes.first_replaced_row.min(changes.first_voided_row) >= own.rows.end
-        || (new.chain.certified.is_some() && (is_running || new.find_member(&context.identity.admission).is_some()))
+    if changes.first_replaced_row.min(changes.first_voided_row) >= own.rows.end {
+        return Ok(());
+    }
+    new.chain.certified.as_ref().ok_or(JoinError::LineageUncertified)?;
+    (is_running || new.find_member(&context.identity.admission).is_some())
+        .then_some(())
+        .ok_or(JoinError::LineageStalled)
 }
 
 /// Returns the verified state of `peer`, if it has a higher lineage that may replace this server's.
@@ -54,5 +59,5 @@ pub(super) async fn fetch_later_view(
     if new.get_lineage() < context.get_highest_lineage().max(context.lineage + 1) || new.height <= own.height {
         return Err(JoinError::Superseded);
     }
-    is_replacement_allowed(context, own, new).then_some(view).ok_or(JoinError::LineageStalled)
+    check_replacement(context, own, new).map(|()| view)
 }

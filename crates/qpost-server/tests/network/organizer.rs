@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_admin::monitor::{MembersFile, Monitor};
-use qpost_admin::restart::{survey_lineage, survey_network};
+use qpost_admin::restart::{RestartOptions, survey_lineage, survey_network};
 use qpost_admin::{OrderFile, Organizer, ParameterChanges, Revocation, Sheet, find_threshold_obstacle, load_token};
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Environment;
@@ -411,7 +411,7 @@ fn sign_row_saving_restart(cluster: &mut Cluster) -> qpost_admin::OrderFile {
     let survey = survey_restarted_part(cluster);
     let (_, plan) = cluster.network.organizer.restart_network(&survey, &Default::default()).unwrap();
     assert!(plan.threshold == 5 && plan.count_lost_rows(&survey.ledger) > 0, "plan is {plan:?}");
-    let options = qpost_admin::restart::RestartOptions { min_threshold: Some(1), ..Default::default() };
+    let options = RestartOptions { min_threshold: Some(1), ..Default::default() };
     let (order, lower_plan) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
     assert_eq!((lower_plan.count_lost_rows(&survey.ledger), plan.row_saving_threshold), (0, Some(1)));
     assert_eq!((plan.omitted_count, lower_plan.omitted_count), (0, 20));
@@ -497,6 +497,31 @@ fn submission_fails_until_the_committing_part_has_the_restart() {
     let stopped_round = cluster.get_status(0).last_committed_round;
     cluster.run_rounds(6);
     assert_eq!(cluster.get_status(0).last_committed_round, stopped_round, "the earlier restart still commits");
+}
+
+/// A partition delays the first block of the 9 founders, which are no quorum of 14.
+#[test]
+fn servers_that_would_lose_rows_do_not_join_a_restart_before_its_first_certificate() {
+    let (mut cluster, hosts) = run_both_parts(24);
+    cluster.simulation.partition_hosts(&[cluster.clients[0].0], &hosts[5..]);
+    cluster.start_client(0);
+    cluster.wait_for_status(0, 20, |status| status.retained_row_count > 0 && status.rounds_served > 6);
+    cluster.stop_client(0);
+    cluster.crash_servers(14..16);
+    cluster.run_rounds(2);
+    let request = cluster.network.organizer.request_survey().unwrap();
+    let run_survey = |environment| async move { survey_lineage(&environment, &request, Some(0)).await };
+    let survey = cluster.simulation.run_task(cluster.organizer_host, 10 * ROUND, run_survey).unwrap().unwrap();
+    assert!(survey.abandoned_lineages[0].lost_row_count > 0);
+    let options = RestartOptions { min_threshold: Some(2), ..Default::default() };
+    let (order, _) = cluster.network.organizer.restart_network(&survey, &options).unwrap();
+    cluster.simulation.partition_hosts(&hosts[5..9], &hosts[9..]);
+    cluster.submit_order(order).unwrap();
+    cluster.simulation.heal_partitions();
+    cluster.simulation.partition_hosts(&hosts[5..9], &hosts[9..]);
+    cluster.run_rounds(1);
+    cluster.simulation.heal_partitions();
+    (0..14).for_each(|server| cluster.wait_until_serving(server, 20));
 }
 
 /// The 5 restarted servers and their newcomer are over a third of all, and each of their commits erases their founder keys.
