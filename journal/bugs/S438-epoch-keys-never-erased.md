@@ -1,6 +1,6 @@
 # S438: servers outside the rounds kept their epoch keys
 
-**Found by** two models that read the server's code. It is fixed, except for a stopped server.
+**Found by** two models that read the server's code. It is fixed for running servers, and narrowed for stopped ones.
 
 **How it showed.** A server that was revoked, replaced, withdrawn, unreachable or paused by its traffic limit kept the keys of closed epochs. With t + 1 of those, recorded
 traffic reveals recipients. A stall also kept a superseded key whole, instead of the link keys that pending submissions need.
@@ -29,7 +29,7 @@ A model that tested the first fix on processes found two more cases. A server th
 
 ## A stopped server
 
-`disk_of_a_stopped_server_has_no_key_of_a_closed_epoch` is expected to fail. No rule of erasure fixes it, as long as a server's own disk opens its shares:
+No rule of erasure fixes it, as long as a server's own disk opens its shares:
 
 1. Let a submission of epoch e be saved, and let the servers of a set S stop, with a crash or a signal. In one run all others stop a moment later. In the other, they go on
    and close e. The servers of S have received the same messages in both, and run no code afterwards, so their disks are equal.
@@ -39,9 +39,33 @@ A model that tested the first fix on processes found two more cases. A server th
 
 A second model has checked this. A timeout, or an erasure at SIGTERM, is such a rule.
 
-The argument does not show that no fix exists. A server could store its key encrypted under a secret of which the other key holders keep shares, and erase them when the epoch closes. With 500 servers and
-a threshold of 301 shares, 100 Byzantine servers and the disks of 150 stopped ones lack the secret, and the 301 that a submission needs anyway recover it. That takes a sharing by every server in every epoch, a new
-one as holders leave, a recovery at every start during which the key counts as neither present nor lost, and new formats. It was not built.
+**Fix.** A server's own disk no longer opens its shares: it [stores its key encrypted](../../docs/protocol/ledger.md#stored-keys) under a secret that the epoch's key holders share.
+
+| choice | reason |
+|---|---|
+| The masks come from the epoch keys, so nothing is dealt. | A dealing would miss the holders that are down, and then fewer than all could help. Any input quorum must suffice. |
+| The quorum is D + 2, and not the input quorum of D + 1 + t. | An order or a restart can lower t to 1, and then delivers with D + 2 holders. The higher quorum would protect a stopped 40%, and lose those messages. |
+| Only a key that the ledger has replaced is encrypted. | A later epoch could otherwise use it, and its submissions would depend on the holders of an earlier one. |
+| Only the epochs that a process has seen as current under version 5 get a quorum. | The holders of an earlier one may have restricted their keys under 0.4.0, without masks. |
+
+**Tests.** `disk_of_a_stopped_server_has_no_key_of_a_closed_epoch` was expected to fail. It had looked for the file's name after a stop at the epoch's start. It now searches the whole disk for the key, after a stop in the epoch's second half, and the earlier stop has a test of its own. `quorum_of_correct_masks_…` shows that
+fewer masks give another secret. In `key_escrow.rs`, a saved message survives a crash of all servers with wrong masks from a fifth and 30% still down, a restart with five key holders, and a long wait below the quorum.
+
+A reviewing model found that a restriction could race with the unlocking and keep no link key, that requests for masks cost a key exchange each, and that an encrypted key could be announced again. Those are
+fixed, without a test: the simulation runs the pipelines on one thread.
+
+**Cost.** Two key exchanges and about 100 stored bytes per key holder and epoch, and one exchange of 40 bytes with each after a start. Until then, the server acknowledges no submission.
+
+## What remains
+
+- **Many disks.** With t Byzantine servers, 102 stopped ones of 500 have D + 2 masks, and 60 do if the epoch has only 350 holders. Up to the input quorum that is a trade-off, which keeps the messages that
+  a lower t delivers. From there on no fix exists: those disks must deliver a saved message after a crash of all, so they determine its recipient.
+- **The start of an epoch.** A server that stops between its last commit before an epoch and the block with its next key has that key unencrypted. Before the epoch, it does not know the holders.
+  With 10% churn an hour, about 13 of the 50 servers that leave in each epoch of 500 stop in that time, by calculation, and Byzantine leaders can prolong it.
+  Announcing every next key at the epoch's start was built, and cut that to about 4. Two tests on overloaded links then failed (`mail_is_read_between_slow_shuffles_of_300_mailboxes`, and one of
+  `recovery.rs`). The cause was not isolated, so the earlier schedule stays.
+  `disk_of_a_server_that_stops_early_in_an_epoch_…` is expected to fail.
+- Keys that 0.4.0 or an earlier release stored are encrypted only if their epoch is still current at the upgrade.
 
 These count as stopped, since they get neither a state nor t + 1 refusals: a server whose known members have left, and a paused one whose remaining
 traffic does not suffice for a snapshot. A revoked server also keeps its chain key, and its shares of the mailboxes.

@@ -73,7 +73,7 @@ fn create_identity(
     let admission = invitation.admit_keys(ServerKeys {
         endpoint: Endpoint { address: address.to_owned(), transport_key: seed.get_transport_secret().get_public_key() },
         verifying_key: seed.get_signing_key().get_verifying_key(),
-        first_epoch_key: store_new_epoch_key(environment)?.get_public_key(),
+        first_epoch_key: store_new_epoch_key(environment)?,
         first_chain_key: ensure_chain_key(environment, ChainPosition::default())?.get_verifying_key(),
     });
     let Invitation { network, min_threshold, checkpoint, ref bootstrap, .. } = *invitation;

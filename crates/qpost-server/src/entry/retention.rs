@@ -80,6 +80,8 @@ pub async fn restrict_epoch_keys(entry: &Entry, view: &LedgerView, round: Round)
     recent_keys.chain(announced_key).for_each(|public_key| _ = epochs_by_key.remove(&public_key));
 
     let mut batches = None;
+    // A locked key lists no clients, and another thread can unlock it at any time. An unlocked one stays so.
+    epochs_by_key.retain(|public_key, _| entry.epoch_keys.find_key(public_key).is_some());
     for (public_key, epochs) in epochs_by_key {
         if entry.epoch_keys.contains_key(&public_key) || round.is_multiple_of(RESTRICTION_PERIOD_ROUNDS) {
             let batches = batches.get_or_insert_with(|| entry.forwarded_pieces.decode_batches(round));

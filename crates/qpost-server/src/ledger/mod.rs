@@ -59,7 +59,7 @@ pub use self::joint_joins::{JoinRequest, WaitingJoins};
 use self::proposals::Proposals;
 pub use self::reencoding::EncodingReport;
 pub use self::snapshot::{SNAPSHOT_CHUNK_BYTES, SnapshotError};
-pub use self::state::LedgerState;
+pub use self::state::{LedgerState, Rules};
 pub use self::transactions::ANNOUNCEMENT_ROUNDS;
 pub use self::view::LedgerView;
 use crate::transport::RoundQuota;

@@ -14,8 +14,8 @@ use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::Presence;
-use super::epoch_keys::is_epoch_key_stored;
 use super::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
+use super::key_files::is_epoch_key_stored;
 use crate::ServerError;
 use crate::identity::{GENESIS_FILE, Identity, install_genesis, read_genesis};
 use crate::ledger::{ChainStore, LedgerView, SnapshotError};

@@ -1,47 +1,26 @@
 //! This server's epoch keys, and the link keys that it derives from them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use qpost_protocol::codec::DecodeError;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::{ExchangeKey, ExchangeSecret, LinkKey, Secret};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId};
-use qpost_runtime::{Disk, Environment};
-use serde::de::DeserializeOwned;
+use qpost_runtime::Environment;
 
+use super::escrow::{Escrow, ReceivedMasks, derive_mask, get_escrow_quorum};
+use super::key_files::{KeyContent, KeyFile, read_key_files, store_new_key_file};
 use crate::ServerError;
-use crate::ledger::LedgerState;
-use crate::storage::{get_file_name, read_record, write_record};
+use crate::ledger::{LedgerState, Rules};
 
-const KEY_VERSION: u8 = 2;
-const KEY_DIRECTORY: &str = "epoch-keys/";
-/// Each file has a [`LinkKeyRecord`], which replaces an epoch key.
-const LINK_KEY_DIRECTORY: &str = "link-keys/";
 /// A member's clock can be a round ahead of the block that revokes a client, and it accepts the next round's submissions.
 const REVOCATION_MARGIN_ROUNDS: Round = 2;
-
-/// The public half of an epoch key, and the link keys that remain of it.
-type LinkKeyRecord = (ExchangeKey, BTreeMap<ClientId, Secret>);
-
-/// Generates an epoch key and fsyncs it.
-pub fn store_new_epoch_key(environment: &Environment) -> Result<ExchangeSecret, ServerError> {
-    let secret = ExchangeSecret(Secret::generate(&mut environment.entropy.create_rng()));
-    write_record(&*environment.disk, &get_file_name(KEY_DIRECTORY, &secret.get_public_key().0), KEY_VERSION, &secret)?;
-    Ok(secret)
-}
-
-/// Returns whether the private half of `public_key` is on the disk.
-pub fn is_epoch_key_stored(environment: &Environment, public_key: &ExchangeKey) -> Result<bool, ServerError> {
-    Ok(!environment.disk.list_files(&get_file_name(KEY_DIRECTORY, &public_key.0))?.is_empty())
-}
 
 /// One epoch key with a cache of its link keys, or only some link keys once it is restricted.
 pub struct EpochKey {
     own_id: ServerId,
-    file_name: String,
     secret: Option<ExchangeSecret>,
     link_keys: Mutex<BTreeMap<ClientId, LinkKey>>,
     /// The length of the directory's prefix that [`Self::prepare_link_keys`] has covered.
@@ -88,20 +67,68 @@ impl EpochKey {
         }
     }
 
-    fn from_link_keys(own_id: ServerId, file_name: String, secrets: BTreeMap<ClientId, Secret>) -> Self {
-        let link_keys = secrets.into_iter().map(|(client, secret)| (client, LinkKey(secret))).collect();
-        Self { own_id, file_name, secret: None, link_keys: Mutex::new(link_keys), prepared_count: AtomicUsize::new(0) }
+    fn from_content(own_id: ServerId, content: KeyContent) -> Arc<Self> {
+        let (secret, secrets) = match content {
+            KeyContent::Whole(secret) => (Some(secret), BTreeMap::new()),
+            KeyContent::Restricted(secrets) => (None, secrets),
+        };
+        let link_keys = Mutex::new(secrets.into_iter().map(|(client, secret)| (client, LinkKey(secret))).collect());
+        Arc::new(Self { own_id, secret, link_keys, prepared_count: AtomicUsize::new(0) })
     }
 }
 
-/// Reads the key file `name`, and erases it if it is damaged.
-fn read_key_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Option<T>, ServerError> {
-    match read_record(disk, name, KEY_VERSION) {
-        Err(ServerError::UnreadableFile { cause: DecodeError::ChecksumMismatch, .. }) => {
-            tracing::warn!(name, "erasing a damaged epoch key");
-            Ok(disk.erase_file(name).map(|()| None)?)
+enum KeyAccess {
+    /// `file_secret` is the secret of the file's escrow.
+    Unlocked { key: Arc<EpochKey>, file_secret: Option<Secret> },
+    /// An earlier process has encrypted the key, and too few masks have arrived. It is neither usable nor lost.
+    Locked(ReceivedMasks),
+}
+
+struct StoredKey {
+    file_name: String,
+    file: KeyFile,
+    access: KeyAccess,
+}
+
+impl StoredKey {
+    fn from_file(own_id: ServerId, (file_name, file): (String, KeyFile)) -> Self {
+        let access = match &file.escrow {
+            Some(escrow) => KeyAccess::Locked(escrow.list_own_masks(own_id)),
+            None => {
+                KeyAccess::Unlocked { key: EpochKey::from_content(own_id, file.content.clone()), file_secret: None }
+            }
+        };
+        let mut stored = Self { file_name, file, access };
+        stored.try_unlock(own_id);
+        stored
+    }
+
+    fn try_unlock(&mut self, own_id: ServerId) {
+        if let (KeyAccess::Locked(received), Some(escrow)) = (&self.access, &self.file.escrow)
+            && let Some(file_secret) = escrow.recover_secret(received)
+        {
+            let key = EpochKey::from_content(own_id, self.file.content.apply_key_stream(&file_secret));
+            self.access = KeyAccess::Unlocked { key, file_secret: Some(file_secret) };
         }
-        result => result,
+    }
+
+    fn find_unlocked_key(&self) -> Option<Arc<EpochKey>> {
+        match &self.access {
+            KeyAccess::Unlocked { key, .. } => Some(key.clone()),
+            KeyAccess::Locked(_) => None,
+        }
+    }
+
+    fn find_plain_secret(&self) -> Option<&ExchangeSecret> {
+        match (&self.file.content, &self.file.escrow) {
+            (KeyContent::Whole(secret), None) => Some(secret),
+            _ => None,
+        }
+    }
+
+    /// A restart from an earlier state can give an encrypted key to a further epoch, whose key holders could not unlock it.
+    fn is_usable_in(&self, epoch: &Epoch) -> bool {
+        self.file.escrow.as_ref().is_none_or(|escrow| escrow.contains_epoch(epoch.number))
     }
 }
 
@@ -109,74 +136,147 @@ fn read_key_file<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Result<Opt
 pub struct EpochKeys {
     own_id: ServerId,
     environment: Environment,
-    keys: Mutex<BTreeMap<ExchangeKey, Arc<EpochKey>>>,
+    keys: Mutex<BTreeMap<ExchangeKey, StoredKey>>,
+    /// The masks of the keys without an escrow, by key, epoch and owner, so that repeated requests cost no key exchange.
+    derived_masks: Mutex<BTreeMap<(ExchangeKey, u64, ServerId), Secret>>,
+    /// Held during the rewrite of a file.
+    rewrite_lock: tokio::sync::Mutex<()>,
+    /// The first epoch that this process has seen as the current one under the rules of version 5. The key holders of an earlier
+    /// one may have restricted their keys under an earlier release, which kept no masks.
+    first_escrow_epoch: OnceLock<u64>,
 }
 
 impl EpochKeys {
     /// Loads the stored keys. A damaged key counts as lost, and the server announces a new one.
     pub fn open(environment: &Environment, own_id: ServerId) -> Result<Self, ServerError> {
-        let keys = Self { own_id, environment: environment.clone(), keys: Mutex::default() };
-        let disk = &*environment.disk;
-        for name in disk.list_files(KEY_DIRECTORY)? {
-            read_key_file(disk, &name)?.into_iter().for_each(|secret| _ = keys.insert_key(secret));
-        }
-        for name in disk.list_files(LINK_KEY_DIRECTORY)? {
-            let Some((public_key, secrets)) = read_key_file::<LinkKeyRecord>(disk, &name)? else { continue };
-            // A crash during a restriction leaves two files, of which each has the needed keys.
-            let replaced =
-                keys.keys.lock().insert(public_key, Arc::new(EpochKey::from_link_keys(own_id, name, secrets)));
-            replaced.into_iter().try_for_each(|key| disk.erase_file(&key.file_name))?;
-        }
-        Ok(keys)
-    }
-
-    fn insert_key(&self, secret: ExchangeSecret) -> ExchangeKey {
-        let public_key = secret.get_public_key();
-        let file_name = get_file_name(KEY_DIRECTORY, &public_key.0);
-        let key = EpochKey {
-            own_id: self.own_id,
-            file_name,
-            secret: Some(secret),
-            link_keys: Mutex::default(),
-            prepared_count: AtomicUsize::new(0),
-        };
-        self.keys.lock().insert(public_key, Arc::new(key));
-        public_key
+        let files = read_key_files(&*environment.disk)?.into_iter();
+        let keys = Mutex::new(files.map(|file| (file.1.public_key, StoredKey::from_file(own_id, file))).collect());
+        let (derived_masks, rewrite_lock, first_escrow_epoch) = Default::default();
+        Ok(Self { own_id, environment: environment.clone(), keys, derived_masks, rewrite_lock, first_escrow_epoch })
     }
 
     /// Generates and fsyncs a key.
     pub async fn create_key(&self) -> Result<ExchangeKey, ServerError> {
         let environment = self.environment.clone();
-        Ok(self.insert_key(self.environment.run_blocking(move || store_new_epoch_key(&environment)).await?))
+        let file = self.environment.run_blocking(move || store_new_key_file(&environment)).await?;
+        let public_key = file.1.public_key;
+        self.keys.lock().insert(public_key, StoredKey::from_file(self.own_id, file));
+        Ok(public_key)
     }
 
-    /// Returns whether this server has the private half of `public_key`.
+    /// Returns whether this server can use the private half of `public_key`.
     pub fn contains_key(&self, public_key: &ExchangeKey) -> bool {
-        self.keys.lock().get(public_key).is_some_and(|key| key.secret.is_some())
+        self.find_key(public_key).is_some_and(|key| key.secret.is_some())
     }
 
-    /// Returns the public halves of all keys, including the restricted ones.
+    /// Returns whether the private half of `public_key` is stored without encryption, so that any later epoch can use it.
+    pub fn contains_plain_key(&self, public_key: &ExchangeKey) -> bool {
+        self.keys.lock().get(public_key).is_some_and(|stored| stored.find_plain_secret().is_some())
+    }
+
+    fn find_own_public_key(&self, epoch: &Epoch) -> Option<ExchangeKey> {
+        Some(epoch.holders[epoch.find_holder_index(self.own_id)?].epoch_key)
+    }
+
+    /// Returns whether this server is a key holder of `epoch` and stores its whole key, which may be locked.
+    pub fn is_key_stored(&self, epoch: &Epoch) -> bool {
+        let is_whole = |key: &StoredKey| key.is_usable_in(epoch) && matches!(key.file.content, KeyContent::Whole(_));
+        self.find_own_public_key(epoch)
+            .is_some_and(|public_key| self.keys.lock().get(&public_key).is_some_and(is_whole))
+    }
+
+    /// Returns the public halves of all keys, including the restricted and the locked ones.
     pub fn list_public_keys(&self) -> Vec<ExchangeKey> {
         self.keys.lock().keys().copied().collect()
     }
 
     pub fn find_key(&self, public_key: &ExchangeKey) -> Option<Arc<EpochKey>> {
-        self.keys.lock().get(public_key).cloned()
+        self.keys.lock().get(public_key)?.find_unlocked_key()
     }
 
-    /// Returns this server's index among the key holders of `epoch` and its key, if it still has it.
+    /// Returns this server's index among the key holders of `epoch` and its key, if it still has it and it is unlocked.
     pub fn find_epoch_key(&self, epoch: &Epoch) -> Option<(usize, Arc<EpochKey>)> {
-        let holder_index = epoch.find_holder_index(self.own_id)?;
-        Some((holder_index, self.find_key(&epoch.holders[holder_index].epoch_key)?))
+        let (holder_index, keys) = (epoch.find_holder_index(self.own_id)?, self.keys.lock());
+        let stored = keys.get(&epoch.holders[holder_index].epoch_key).filter(|stored| stored.is_usable_in(epoch))?;
+        Some((holder_index, stored.find_unlocked_key()?))
     }
 
     /// Returns the clients whose link keys of `public_key` this server has or can derive.
     pub fn list_clients(&self, public_key: &ExchangeKey, state: &LedgerState) -> Vec<ClientId> {
-        match self.keys.lock().get(public_key) {
+        match self.find_key(public_key) {
             Some(key) if key.secret.is_none() => key.link_keys.lock().keys().copied().collect(),
             Some(_) => state.directory.iter_admissions().map(|client| client.get_id()).collect(),
             None => Vec::new(),
         }
+    }
+
+    /// Returns the mask that the member `owner` needs for its key of the epoch `number`, while that is open in `state`.
+    pub(super) fn find_mask(&self, state: &LedgerState, number: u64, owner: ServerId) -> Option<Secret> {
+        let epoch = state.find_open_epoch(number)?;
+        let holder = &epoch.holders[epoch.find_holder_index(owner)?];
+        // A successor in an operator's slot has the same identifier.
+        state
+            .members
+            .get(&owner)
+            .filter(|member| member.get_endpoint().transport_key == holder.endpoint.transport_key)?;
+        let keys = self.keys.lock();
+        let stored = keys.get(&self.find_own_public_key(epoch)?)?;
+        match &stored.file.escrow {
+            Some(escrow) => escrow.find_outgoing_mask(number, owner).cloned(),
+            None => {
+                let (secret, mut masks) = (stored.find_plain_secret()?, self.derived_masks.lock());
+                let entry = masks.entry((stored.file.public_key, number, owner));
+                Some(entry.or_insert_with(|| derive_mask(secret, holder, number, self.own_id, owner)).clone())
+            }
+        }
+    }
+
+    /// Returns the epoch and the sender of each mask that a locked key lacks.
+    pub(super) fn list_missing_masks(&self) -> Vec<(u64, ServerId)> {
+        let mut missing = Vec::new();
+        for stored in self.keys.lock().values() {
+            if let (KeyAccess::Locked(received), Some(escrow)) = (&stored.access, &stored.file.escrow) {
+                let is_missing =
+                    |(epoch, sender): &_| received.get(epoch).is_none_or(|masks| !masks.contains_key(sender));
+                missing.extend(escrow.iter_holders().filter(is_missing));
+            }
+        }
+        missing
+    }
+
+    /// Records the `mask` of `sender` for a locked key of `epoch`, and unlocks that key if the masks are a quorum.
+    pub(super) fn add_mask(&self, epoch: u64, sender: ServerId, mask: Secret) {
+        for stored in self.keys.lock().values_mut() {
+            if let (KeyAccess::Locked(received), Some(escrow)) = (&mut stored.access, &stored.file.escrow) {
+                escrow.add_mask(received, epoch, sender, mask.clone());
+                stored.try_unlock(self.own_id);
+            }
+        }
+    }
+
+    /// Returns each open epoch that uses `public_key`, with the quorum of its escrow. A quorum of 1 needs no other server.
+    fn list_escrow_epochs(&self, public_key: &ExchangeKey, state: &LedgerState) -> Vec<(Arc<Epoch>, usize)> {
+        let epochs = state.iter_open_epochs().filter(|epoch| self.find_own_public_key(epoch) == Some(*public_key));
+        let has_masks = |epoch: &Epoch| self.first_escrow_epoch.get().is_some_and(|&first| first <= epoch.number);
+        epochs.map(|epoch| (epoch.clone(), if has_masks(epoch) { get_escrow_quorum(epoch) } else { 1 })).collect()
+    }
+
+    /// Encrypts the file of each key that an open epoch of `state` uses, and that no later one can use.
+    pub(super) async fn encrypt_keys(&self, state: &LedgerState) -> Result<(), ServerError> {
+        if state.rules >= Rules::V5 {
+            self.first_escrow_epoch.get_or_init(|| state.epoch.number);
+        }
+        let (_guard, announced_key) =
+            (self.rewrite_lock.lock().await, state.members.get(&self.own_id).map(|member| member.epoch_key));
+        for public_key in self.list_public_keys().into_iter().filter(|&key| Some(key) != announced_key) {
+            let secret = self.keys.lock().get(&public_key).and_then(|stored| stored.find_plain_secret().cloned());
+            let Some(secret) = secret else { continue };
+            let epochs = self.list_escrow_epochs(&public_key, state);
+            if !epochs.is_empty() && epochs.iter().all(|&(_, quorum)| quorum > 1) {
+                self.rewrite_key(public_key, KeyContent::Whole(secret), epochs).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Fsyncs the link keys of `public_key` with `clients`, and then erases its private half and all other link keys.
@@ -186,34 +286,62 @@ impl EpochKeys {
         state: &LedgerState,
         clients: &ClientSet,
     ) -> Result<(), ServerError> {
+        let _guard = self.rewrite_lock.lock().await;
         let Some(key) = self.find_key(public_key) else { return Ok(()) };
         let secrets = clients.iter().filter_map(|client| Some((client, key.get_link_key(state, client)?.0)));
-        let record: LinkKeyRecord = (*public_key, secrets.collect());
-        if key.secret.is_none() && record.1.len() == key.link_keys.lock().len() {
+        let secrets = BTreeMap::from_iter(secrets);
+        if key.secret.is_none() && secrets.len() == key.link_keys.lock().len() {
             return Ok(());
         }
-        // The number of keys falls with each restriction, so the new file replaces none that is not overwritten.
-        let name = format!("{}-{}", get_file_name(LINK_KEY_DIRECTORY, &public_key.0), record.1.len());
-        let (disk, own_id) = (self.environment.disk.clone(), self.own_id);
-        let write = move || {
-            write_record(&*disk, &name, KEY_VERSION, &record).map(|()| EpochKey::from_link_keys(own_id, name, record.1))
-        };
-        let restricted = self.environment.run_blocking(write).await?;
-        // If the epoch has closed meanwhile, the next `erase_other_keys` removes the key again.
-        self.keys.lock().insert(*public_key, Arc::new(restricted));
-        self.erase_key_file(&key).await
+        self.rewrite_key(*public_key, KeyContent::Restricted(secrets), self.list_escrow_epochs(public_key, state)).await
     }
 
-    async fn erase_key_file(&self, key: &EpochKey) -> Result<(), ServerError> {
-        let (disk, name) = (self.environment.disk.clone(), key.file_name.clone());
+    /// Replaces the unlocked key `public_key` by `content`. A whole key without an escrow gets one for `epochs`.
+    async fn rewrite_key(
+        &self,
+        public_key: ExchangeKey,
+        content: KeyContent,
+        epochs: Vec<(Arc<Epoch>, usize)>,
+    ) -> Result<(), ServerError> {
+        let (own_id, environment) = (self.own_id, self.environment.clone());
+        let (old_name, old_key, escrow) = match self.keys.lock().get(&public_key) {
+            Some(StoredKey { file_name, file, access: KeyAccess::Unlocked { key, file_secret } }) => {
+                (file_name.clone(), key.clone(), file.escrow.clone().zip(file_secret.clone()))
+            }
+            _ => return Ok(()),
+        };
+        let write = move || {
+            let share_secret = |secret| {
+                let epochs = Vec::from_iter(epochs.iter().map(|(epoch, quorum)| (&**epoch, *quorum)));
+                Escrow::share_new_secret((own_id, secret), &epochs)
+            };
+            let (escrow, file_secret) = escrow.or_else(|| old_key.secret.as_ref().map(share_secret)).unzip();
+            let stored_content =
+                file_secret.as_ref().map_or(content.clone(), |secret| content.apply_key_stream(secret));
+            let file = KeyFile { public_key, content: stored_content, escrow };
+            // A whole key keeps its cache.
+            let key =
+                if let KeyContent::Whole(_) = content { old_key } else { EpochKey::from_content(own_id, content) };
+            let file_name = file.write_file(&*environment.disk)?;
+            Ok::<_, ServerError>(StoredKey { file_name, file, access: KeyAccess::Unlocked { key, file_secret } })
+        };
+        let stored = self.environment.run_blocking(write).await?;
+        // If the epoch has closed meanwhile, the next `erase_other_keys` removes the key again.
+        self.keys.lock().insert(public_key, stored);
+        self.erase_key_file(old_name).await
+    }
+
+    async fn erase_key_file(&self, name: String) -> Result<(), ServerError> {
+        let disk = self.environment.disk.clone();
         Ok(self.environment.run_blocking(move || disk.erase_file(&name)).await?)
     }
 
     /// Overwrites and removes every key that is not in `needed`.
     pub async fn erase_other_keys(&self, needed: &[ExchangeKey]) -> Result<(), ServerError> {
         let obsolete: Vec<_> = self.keys.lock().extract_if(.., |key, _| !needed.contains(key)).collect();
-        for (_, key) in obsolete {
-            self.erase_key_file(&key).await?;
+        self.derived_masks.lock().retain(|(key, ..), _| needed.contains(key));
+        for (_, stored) in obsolete {
+            self.erase_key_file(stored.file_name).await?;
         }
         Ok(())
     }

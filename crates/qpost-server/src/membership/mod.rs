@@ -4,7 +4,10 @@ mod address;
 mod base_view;
 mod epoch_keys;
 mod erasure;
+mod escrow;
 mod join;
+mod key_files;
+mod key_recovery;
 mod later_lineage;
 mod leave;
 mod link_keys;
@@ -28,11 +31,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::address::adopt_moved_address;
 pub use self::base_view::{BASE_SNAPSHOT_FILE, check_first_start, download_base_view, read_base_view};
-pub use self::epoch_keys::{EpochKeys, is_epoch_key_stored, store_new_epoch_key};
+pub use self::epoch_keys::EpochKeys;
 pub use self::erasure::erase_closed_epoch_keys;
 use self::erasure::{ERASURE_DELAY_ROUNDS, FinalRefusals, list_needed_keys};
 pub use self::join::FINAL_REFUSALS;
 use self::join::{BootstrapPeer, Downloads, JoinError, contact_servers};
+pub use self::key_files::{is_epoch_key_stored, store_new_epoch_key};
+pub use self::key_recovery::{deliver_mask_message, run_key_escrow};
 use self::later_lineage::{connect_to_current_peer, fetch_later_view};
 use self::leave::announce_departure;
 pub use self::leave::{get_leave_timeout, leave_network};
@@ -142,7 +147,7 @@ impl MembershipTask<'_> {
         predecessor: Option<Incarnation>,
     ) -> Result<Signed<KeyAnnouncement>, ServerError> {
         let membership = self.membership;
-        let epoch_key = match self.pending_key {
+        let epoch_key = match self.pending_key.filter(|key| membership.epoch_keys.contains_plain_key(key)) {
             Some(key) => key,
             None => *self.pending_key.insert(membership.epoch_keys.create_key().await?),
         };
@@ -174,7 +179,7 @@ impl MembershipTask<'_> {
         self.pending_key.take_if(|key| *key == member.epoch_key);
         let current_key =
             state.epoch.find_holder_index(membership.context.id).map(|index| state.epoch.holders[index].epoch_key);
-        let is_current_key_lost = current_key.is_some_and(|key| !membership.epoch_keys.contains_key(&key));
+        let is_current_key_lost = current_key.is_some() && !membership.epoch_keys.is_key_stored(&state.epoch);
         let rotation_round = state.epoch.first_round
             + u64::from(membership.context.id.0) % state.get_parameters().epoch_rounds.div_ceil(2);
         let is_rotation_due = current_key == Some(member.epoch_key) && membership.context.get_round() >= rotation_round;
@@ -186,7 +191,7 @@ impl MembershipTask<'_> {
         if is_rotation_due
             || is_loss_unreported
             || replaced_incarnation.is_some()
-            || !membership.epoch_keys.contains_key(&member.epoch_key)
+            || !membership.epoch_keys.contains_plain_key(&member.epoch_key)
         {
             let announcement = self.sign_announcement(is_current_key_lost, replaced_incarnation).await?;
             // A refusal means that the ledger's round is far from the clock's. The next pass retries.
@@ -326,7 +331,7 @@ impl MembershipTask<'_> {
 
     async fn contact_bootstrap_peer(&mut self, view: &LedgerView) -> Result<(), ServerError> {
         let Membership { context, epoch_keys, .. } = self.membership;
-        let is_current_key_lost = epoch_keys.find_epoch_key(&view.state.epoch).is_none();
+        let is_current_key_lost = !epoch_keys.is_key_stored(&view.state.epoch);
         let announcement = self.sign_announcement(is_current_key_lost, Some(Incarnation::INITIAL)).await?;
         let result = tokio::select! {
             biased;

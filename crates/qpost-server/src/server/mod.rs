@@ -27,7 +27,7 @@ use self::tasks::start_tasks;
 use crate::identity::{IDENTITY_FILE, Identity, parse_port};
 use crate::inbound::{InboundQueue, serve_connections_in_standby};
 use crate::ledger::LedgerView;
-use crate::membership::{Membership, Presence, check_first_start, leave_network};
+use crate::membership::{Presence, check_first_start, leave_network};
 use crate::monitoring::Monitoring;
 use crate::storage::{RestartBackoff, track_disk_users, wait_for_disk};
 use crate::{Observer, ServerError};
@@ -89,7 +89,6 @@ struct Process {
 /// One run of the server's tasks, which a disk failure ends.
 struct Instance {
     router: Router,
-    membership: Arc<Membership>,
     monitoring: Arc<Monitoring>,
 }
 
@@ -142,7 +141,7 @@ async fn run_process(
     let leave = async {
         shutdown.await;
         if let Some(instance) = process.find_instance() {
-            leave_network(&instance.membership, instance.wait_for_handover()).await;
+            leave_network(&instance.router.membership, instance.wait_for_handover()).await;
         }
     };
     let result = tokio::select! {

@@ -11,6 +11,7 @@ use super::backlog::MessageBacklog;
 use crate::context::Context;
 use crate::entry::{Entry, answer_piece_request, deliver_relayed_share, deliver_undeliverable_report};
 use crate::epochs::Chain;
+use crate::membership::{Membership, deliver_mask_message};
 use crate::pipelines::poll::{Polls, deliver_fetch_batch};
 use crate::pipelines::publish::deliver_row_message;
 use crate::pipelines::shuffle::Rounds;
@@ -22,6 +23,7 @@ pub struct Router {
     pub context: Arc<Context>,
     pub chain: Arc<Chain>,
     pub entry: Arc<Entry>,
+    pub membership: Arc<Membership>,
     pub rounds: Arc<Rounds>,
     pub polls: Arc<Polls>,
     pub statements: Arc<Statements>,
@@ -40,6 +42,7 @@ impl Router {
             Topic::Held => ledger.deliver_held_digest(from, &message),
             Topic::ChainSignature => self.chain.signatures.deliver_signature(from, &message),
             Topic::Attestation => self.statements.deliver_attestations(from, &message),
+            Topic::KeyMask => deliver_mask_message(&self.membership, from, &message),
             Topic::Relay => deliver_relayed_share(&self.entry, from, &message),
             Topic::Forward => self.entry.forwarded_pieces.deliver_batch(from, message),
             Topic::Pieces => self.entry.requested_pieces.deliver_batch(from, message),

@@ -25,7 +25,7 @@ use crate::lineage::{
     Fence, Founder, remove_replaced_rows, run_installation, run_pausable_engine, run_served_round_recorder,
 };
 use crate::membership::{
-    EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions,
+    EpochKeys, Membership, download_base_view, read_base_view, run_chain_downloads, run_introductions, run_key_escrow,
     run_link_key_derivation, run_membership, run_rendezvous,
 };
 use crate::migration::{complete_upgrade, initialize_unused_log};
@@ -217,6 +217,7 @@ pub(super) async fn start_tasks(
     spawn_task!(|context| context.watch_clock());
     spawn_task!(|membership, bootstrap| run_rendezvous(&membership, &bootstrap));
     spawn_task!(|membership| run_membership(&membership, bootstrap));
+    spawn_task!(|membership| run_key_escrow(&membership));
     spawn_task!(|membership| run_link_key_derivation(&membership));
     spawn_task!(|membership| run_introductions(&membership));
     spawn_task!(|statements| run_statement_updates(&statements));
@@ -253,8 +254,9 @@ pub(super) async fn start_tasks(
     tasks.spawn(serve_connections(inbound, inbound_queue));
     spawn_task!(|monitoring| run_status_reports(&monitoring));
 
-    let router = Router { context, chain, entry, rounds, polls, statements, repair: repair_handle, backlog };
-    let instance = Arc::new(Instance { router, membership, monitoring });
+    let router =
+        Router { context, chain, entry, membership, rounds, polls, statements, repair: repair_handle, backlog };
+    let instance = Arc::new(Instance { router, monitoring });
     *process.instance.write() = Arc::downgrade(&instance);
     Ok(instance)
 }

@@ -152,7 +152,7 @@ impl<'a> NetworkSizes<'a> {
         let (&Self { parameters, member_count, code, .. }, bounds) = (self, self.get_attempt_bounds());
         let get_payload_bytes = |topic| match topic {
             Topic::Consensus | Topic::Transaction => MAX_BLOCK_BYTES,
-            Topic::Held | Topic::ChainSignature | Topic::Attestation => 0,
+            Topic::Held | Topic::ChainSignature | Topic::Attestation | Topic::KeyMask => 0,
             Topic::Relay => MAX_REQUEST_BYTES,
             Topic::PieceRequest => MAX_PENDING_SUBMISSIONS * parameters.client_capacity,
             Topic::Undeliverable => get_max_window_bytes(parameters.client_capacity),

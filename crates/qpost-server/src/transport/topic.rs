@@ -37,10 +37,12 @@ pub enum Topic {
     Undeliverable = 14,
     /// Attestations of the orders of online keys.
     Attestation = 16,
+    /// The masks that unlock a restarted server's epoch keys, and requests for them.
+    KeyMask = 21,
 }
 
 impl Topic {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Consensus,
         Self::Transaction,
         Self::Forward,
@@ -58,6 +60,7 @@ impl Topic {
         Self::ChainSignature,
         Self::Undeliverable,
         Self::Attestation,
+        Self::KeyMask,
     ];
 
     /// Returns the priority of the topic's messages. The round that the ledger waits for precedes the polls.

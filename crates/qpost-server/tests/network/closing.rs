@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
+use qpost_protocol::codec::decode_record;
+use qpost_protocol::keys::Secret;
 use qpost_protocol::{ClientId, ServerId};
 use qpost_runtime::Disk;
 
@@ -36,6 +38,12 @@ pub fn has_first_key(cluster: &Cluster, server: usize) -> bool {
     ["epoch-keys/", "link-keys/"].iter().any(|directory| count_first_key_files(cluster, server, directory) > 0)
 }
 
+/// Returns whether `server` has any file of the key whose file in `epoch-keys/` was `name`.
+pub fn has_key_file(cluster: &Cluster, server: usize, name: &str) -> bool {
+    let public_key = name.trim_start_matches("epoch-keys/").trim_end_matches("-encrypted");
+    list_files(cluster, server, "").iter().any(|name| name.contains(public_key))
+}
+
 /// Client 0 saves a message and leaves. Returns 9 members of its committee, which crash before they forward it.
 fn strand_saved_message(cluster: &mut Cluster) -> Vec<usize> {
     cluster.send_text(0, 1);
@@ -61,6 +69,7 @@ fn saved_message_is_read_when_nine_members_return_after_over_forty_seals() {
     assert!(cluster.clients[1].1.lock().read_texts.is_empty());
     // The message now depends on the stored link keys alone.
     assert_eq!(count_link_keys(&cluster, survivor).len(), 1);
+    assert!(list_files(&cluster, survivor, "link-keys/")[0].contains("-encrypted-"));
     cluster.crash_servers(0..30);
     (0..30).for_each(|server| cluster.restart_server(server));
     cluster.assert_all_read(10);
@@ -176,8 +185,7 @@ fn replaced_server_erases_its_epoch_keys() {
     cluster.wait_until_serving(successor, 10);
     cluster.restart_server(replaced);
     cluster.run_rounds(6);
-    let remaining = list_files(&cluster, replaced, "epoch-keys/");
-    assert!(!names.is_empty() && names.iter().all(|name| !remaining.contains(name)), "remaining is {remaining:?}");
+    assert!(!names.is_empty() && names.iter().all(|name| !has_key_file(&cluster, replaced, name)));
 }
 
 /// With 25 servers, t is 5, and members store graded shares.
@@ -195,12 +203,41 @@ fn stall_restricts_a_superseded_key_with_graded_shares_and_loses_no_saved_messag
     cluster.assert_all_read(10);
 }
 
+/// Server 3 gets SIGTERM or crashes `delay_rounds` after it has seen the second epoch start. Returns whether its disk has that epoch's key once
+/// the others have erased theirs.
+fn is_closed_key_on_disk_of_stopped_server(delay_rounds: u32, is_graceful: bool) -> bool {
+    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
+    cluster.run_rounds(5);
+    let disks = [0, 3].map(|server| cluster.simulation.get_disk(cluster.servers[server].host));
+    let [(peer_name, _), (name, secret)] = disks.each_ref().map(|disk| {
+        let name =
+            disk.list_files("epoch-keys/").unwrap().into_iter().find(|name| !name.ends_with("encrypted")).unwrap();
+        (name.clone(), decode_record::<Secret>(2, &disk.read_file(&name).unwrap().unwrap()).unwrap())
+    });
+    cluster.wait_for_status(3, 10, |status| status.epoch == 1);
+    cluster.run_rounds(delay_rounds);
+    match is_graceful {
+        true => cluster.stop_servers(3..4, 3 * ROUND),
+        false => cluster.crash_servers(3..4),
+    }
+    cluster.run_rounds(30);
+    assert!(!has_key_file(&cluster, 0, &peer_name) && has_key_file(&cluster, 3, &name));
+    let mut contents = list_files(&cluster, 3, "").into_iter().map(|name| disks[1].read_file(&name).unwrap().unwrap());
+    contents.any(|content| content.windows(32).any(|window| window == secret.expose_bytes()))
+}
+
+#[test]
+fn disk_of_a_stopped_server_has_no_key_of_a_closed_epoch() {
+    for (delay_rounds, is_graceful) in [(5, false), (5, true)] {
+        assert!(!is_closed_key_on_disk_of_stopped_server(delay_rounds, is_graceful), "is_graceful is {is_graceful}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "S438")]
-fn disk_of_a_stopped_server_has_no_key_of_a_closed_epoch() {
-    let mut cluster = Cluster::start_network(2, 10, ParameterChanges { epoch_rounds: Some(10), ..Default::default() });
-    cluster.stop_servers(3..4, 3 * ROUND);
-    cluster.run_rounds(40);
-    assert!(!has_first_key(&cluster, 0), "the first epoch is open");
-    assert!(!has_first_key(&cluster, 3), "S438: the stopped server has its key of a closed epoch");
+fn disk_of_a_server_that_stops_early_in_an_epoch_has_no_key_of_it_once_it_has_closed() {
+    assert!(
+        !is_closed_key_on_disk_of_stopped_server(0, true),
+        "S438: the stopped server has its key of a closed epoch"
+    );
 }

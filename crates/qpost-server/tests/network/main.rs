@@ -23,6 +23,7 @@ mod floods;
 mod grades;
 mod groups;
 mod incarnations;
+mod key_escrow;
 mod lineages;
 mod long_scans;
 mod lost_keys;

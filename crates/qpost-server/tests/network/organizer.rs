@@ -553,8 +553,7 @@ fn servers_that_wait_for_a_joint_join_erase_their_keys_and_are_not_admitted_afte
     assert!(!names.is_empty());
     (10..14).for_each(|server| cluster.restart_server(server));
     cluster.run_rounds(25);
-    let remaining = cluster.list_files(10, "epoch-keys/");
-    let has_old_key = names.iter().any(|name| remaining.contains(name));
+    let has_old_key = names.iter().any(|name| crate::closing::has_key_file(&cluster, 10, name));
     cluster.crash_servers(10..14);
     cluster.restart_server(14);
     cluster.run_rounds(6);
