@@ -164,6 +164,8 @@ pub enum Rule {
     DemoteOnlyMember,
     /// The first text to a newcomer names its predecessor without the time.
     MaskPredecessor,
+    /// A restored owner queues a request that does not change the list of its backup.
+    QueueRequestAfterRestore,
     /// A text to a new membership waits for the delivery of those that have first left before it.
     DeliverOlderKeyFirst,
     /// A writer reads its own entries before it holds a text that can have preceded its exclusion.

@@ -87,6 +87,8 @@ pub(super) enum QueuedChange {
 pub(super) struct Invitation {
     /// The time of the request that has started the membership, or 0 if that is unknown.
     unix_millis: u64,
+    /// The time of the latest request, which starts a membership if a restored owner learns of a removal.
+    request_unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
     round: Round,
     /// See [`RecipientState::omission`].
@@ -238,8 +240,9 @@ impl Ownership {
         (self.restored_change_count, self.has_unread_snapshot) = (Some(departures.len()), true);
         self.changes.splice(..0, departures);
         // The original can have added a member before the user's latest request.
-        for member in members {
-            self.invitations.entry(member.id).and_modify(|invitation| invitation.unix_millis = 0);
+        for (&id, invitation) in &mut self.invitations {
+            let is_listed = members.iter().any(|member| member.id == id);
+            invitation.unix_millis = if is_listed { 0 } else { invitation.request_unix_millis };
         }
         self.deliveries.extend(members.iter().map(|member| (member.id, Delivery::REPEATED)));
     }
@@ -431,7 +434,9 @@ impl Group {
             return Err(ChangeError::TooManyWriters);
         }
         let has_demotion = requests.iter().any(|request| matches!(request, QueuedChange::Demotion { .. }));
-        ownership.changes.extend(requests.iter().filter(|_| members != old_members || has_demotion));
+        // The list of a backup does not show whether a request has an effect.
+        let is_restored = ownership.restored_change_count.is_some() && is_rule_enabled!(QueueRequestAfterRestore);
+        ownership.changes.extend(requests.iter().filter(|_| members != old_members || has_demotion || is_restored));
         let removed = old_members.iter().filter(|old| members.iter().all(|member| member.id != old.id));
         removed.for_each(|member| ownership.reports.reject_sender(member.id));
         let is_added = |id| {
@@ -450,6 +455,7 @@ impl Group {
                     ownership.requeue_snapshot(id);
                 }
             }
+            ownership.invitations.entry(id).or_default().request_unix_millis = unix_millis;
         }
         Ok(())
     }

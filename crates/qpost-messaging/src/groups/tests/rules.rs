@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 13] = [
+    let mutations: [(Rule, fn()); 14] = [
+        (Rule::QueueRequestAfterRestore, restored_owner_applies_a_request_that_matches_the_list_of_its_backup),
         (Rule::DemoteOnlyMember, change_to_read_only_before_the_replies_undoes_no_removal),
         (Rule::MaskPredecessor, newcomer_learns_no_time_from_the_identifier_of_an_earlier_text),
         (Rule::DemoteOnlyMember, change_to_read_only_on_a_restored_owner_adds_no_removed_member_again),
@@ -1739,4 +1740,23 @@ fn text_of_a_restored_writer_waits_for_the_unread_row_of_its_masked_predecessor(
     assert_eq!(show_texts(&mut incoming, Some(30)), [], "the text precedes its predecessor");
     receive_content(&mut incoming, &first);
     assert_eq!(show_texts(&mut incoming, None), [(30, 0), (50, 0)]);
+}
+
+/// The backup has the writers 1 and 2, and the reader 3. The original has removed the first, and has swapped the roles of the others.
+#[test]
+fn restored_owner_applies_a_request_that_matches_the_list_of_its_backup() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(77));
+    let requests = [MEMBER, OTHER, NEWCOMER].map(|id| Change::Add { id, is_writer: id != NEWCOMER });
+    apply_change(&mut original, requests[2], 3);
+    let mut restored = original.clone();
+    let swaps = [OTHER, NEWCOMER].map(|id| Change::Add { id, is_writer: id == NEWCOMER });
+    original.request_changes(&swaps, 0).unwrap();
+    apply_change(&mut original, Change::Remove(MEMBER), 4);
+    restored.handle_restore();
+    restored.request_changes(&requests, 9 * 60_000).unwrap();
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 40);
+    apply_reading(&mut restored, 10);
+    let roles = Vec::from_iter(restored.members.iter().map(|member| (member.id.0, member.is_writer)));
+    assert_eq!(roles, [(0, true), (2, true), (3, false), (1, true)], "W839");
+    assert_eq!(take_snapshot(&mut restored, MEMBER).recipient_state.addition_unix_millis, 9 * 60_000);
 }
