@@ -25,7 +25,8 @@ Writer 4 had the key of e152, which member 1 and the restored owner lacked. Memb
 
 **Cause.** A member reported the unknown key once, while other writers could still use it.
 
-**Fix.** It repeats the notice at the first epoch after the confirmation, which follows the reply of each writer.
+**Fix.** It repeats the notice at the first epoch after the confirmation, which follows the reply of each writer. Seed 414153 then showed that the owner needs that too: a restart had lost
+a writer's snapshot after the owner's notice.
 
 **Tests.** `notice_of_a_confirmation_is_repeated_once_all_writers_have_replied`, and the seed. Both fail without `RepeatLossAfterReplies`.
 

@@ -4,8 +4,7 @@
 
 **Cause.** Writers and the owner reported only the texts of the last three rounds before the epoch of an addition. An owner that is offline delays that epoch too.
 
-**Fix.** They report each text that follows the time of the request, and the owner does so while the addition waits. The three rounds apply only if that time is unknown. It now counts as unknown for a member that has left and returned,
-whose first addition would otherwise make its earlier texts a loss.
+**Fix.** They report each text that follows the time of the request, and the owner does so while the addition waits. The three rounds apply only if that time is unknown. [L840](L840-repeated-invitation-that-waits.md) has that of a member that has left and returned.
 
 **Tests.** `newcomer_whose_addition_has_waited_is_told_only_of_a_text_that_follows_the_request` failed before. `returning_member_gets_no_omission_for_a_text_from_long_before_its_return` guards the fix.
 

@@ -164,6 +164,8 @@ pub enum Rule {
     DemoteOnlyMember,
     /// The first text to a newcomer names its predecessor without the time.
     MaskPredecessor,
+    /// The new membership of a member that has left dates from the request that has invited it again.
+    DateReturnByRequest,
     /// A restored owner queues a request that does not change the list of its backup.
     QueueRequestAfterRestore,
     /// A text to a new membership waits for the delivery of those that have first left before it.

@@ -51,6 +51,11 @@ impl Group {
         self.writer.refetch.is_none_or(|refetch| refetch.stage == RefetchStage::Finished)
     }
 
+    /// Returns whether a refetch has finished, or `None` without one.
+    pub fn is_refetch_finished(&self) -> Option<bool> {
+        self.writer.refetch.map(|refetch| refetch.stage == RefetchStage::Finished)
+    }
+
     /// Returns whether a refetch can be for `text`.
     pub(super) fn is_refetched(&self, text: &GroupText) -> bool {
         text.is_delivered && self.writer.refetch.is_some_and(|refetch| text.id <= refetch.last_id)

@@ -87,7 +87,7 @@ pub(super) enum QueuedChange {
 pub(super) struct Invitation {
     /// The time of the request that has started the membership, or 0 if that is unknown.
     unix_millis: u64,
-    /// The time of the latest request, which starts a membership if a restored owner learns of a removal.
+    /// The time of the latest request, which starts a membership if the owner then learns of a departure or a removal.
     request_unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
     round: Round,
@@ -468,7 +468,11 @@ impl Group {
         if is_unknown || apply_changes(&members, &[change], u64::MAX) != members {
             ownership.changes.push(change);
             if let QueuedChange::Return { id, .. } = change {
-                ownership.invitations.entry(id).and_modify(|invitation| invitation.unix_millis = 0);
+                // A restored owner can lack the repeated invitation.
+                ownership.invitations.entry(id).and_modify(|invitation| {
+                    let is_repeated = invitation.round > 0 && is_rule_enabled!(DateReturnByRequest);
+                    invitation.unix_millis = if is_repeated { invitation.request_unix_millis } else { 0 };
+                });
             }
         }
     }
@@ -659,6 +663,7 @@ impl Group {
         let capacity = MIN_SNAPSHOT_EPOCHS * (MAX_WRITERS + 1 + EPOCH_OVERHEAD_WRITERS);
         let max_epoch_count = capacity / (writer_count + EPOCH_OVERHEAD_WRITERS) - RESERVED_EPOCHS;
         let (is_awaiting_replies, may_lack_epoch) = (self.is_awaiting_replies(), self.may_lack_epoch());
+        let has_reported_unknown_key = self.has_reported_unknown_key();
         let Some(ownership) = &mut self.ownership else { return };
         let is_closing =
             self.membership == Membership::Left && !(ownership.is_sending_last_texts && reading.has_undelivered_text);
@@ -695,6 +700,8 @@ impl Group {
             }
         }
         ownership.is_sending_last_texts &= !is_closing;
+        // A restart can have lost a writer's snapshot after the first notice.
+        self.has_loss |= has_reported_unknown_key;
         let members = if is_closing { Vec::new() } else { apply_changes(&self.members, &changes, number) };
         let members = limit_members(members, &self.members);
         if self.confirmed_epoch > number {

@@ -244,10 +244,10 @@ impl Payload {
         }
     }
 
-    /// Iterates over the chunk of each part, with its set, its index and the number of chunks in that set.
-    pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkSet, u16, u16, &[u8])> {
+    /// Iterates over the chunk of each part, with its set and its index.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = (ChunkSet, u16, &[u8])> {
         let parts = self.parts.iter();
-        parts.map(|part| (ChunkSet { id: part.id, sealing: part.sealing }, part.index, part.count, &part.chunk[..]))
+        parts.map(|part| (ChunkSet { id: part.id, sealing: part.sealing }, part.index, &part.chunk[..]))
     }
 
     /// Returns the latest time at which a message whose header it has was queued.

@@ -173,6 +173,7 @@ impl Reader {
             }
             records.recover_group_setting(id, group)?;
             records.requeue_expired_group_parts(id, rows.start)?;
+            records.restore_refetched_texts(id, group, self.identity.network)?;
             records.hold_group_texts(id, group, reading.round)?;
             if !matches!(group.membership, Membership::Joined | Membership::Removed) {
                 let is_expired = (group.membership == Membership::Invited && group.list_key_numbers().is_empty())
@@ -317,7 +318,7 @@ impl Reader {
                     records.record_own_group_row(id, SubmissionId { round, client }, arrival.row)?;
                     let group = records.get_group(id)?;
                     if let Some(payload) = group.open_own_payload(SubmissionId { round, client }, &link_key, body) {
-                        records.record_refetched_payload((id, self.identity.network), &payload, arrival.round)?;
+                        records.record_refetched_payload(id, &payload)?;
                     }
                 }
                 Some(OpenedCell::Rejected { is_lost: true }) => records.set_group_loss(id, true)?,

@@ -738,8 +738,8 @@ fn neither_a_device_nor_its_backup_has_a_copy_of_a_group_text_that_has_disappear
     assert_eq!([1, 3].map(|index| network.count_copies(index)), [0, 0], "S830");
 }
 
-/// Returns a group whose writer 1 is stopped. Its `text` is rejected, and has disappeared.
-fn expire_rejected_text(text: &str, while_stopped: impl FnOnce(&mut Network)) -> Network {
+/// Returns a group whose writer 1 is stopped. Its `texts` are rejected, and have disappeared.
+fn expire_rejected_texts(texts: &[&str], while_stopped: impl FnOnce(&mut Network)) -> Network {
     let mut network = start_group(3, &[1, 2]);
     let id = network.get_group(0).id;
     network.call_client(0, async |client| client.set_lifetime_seconds(id, Some(10)).await).unwrap();
@@ -752,7 +752,10 @@ fn expire_rejected_text(text: &str, while_stopped: impl FnOnce(&mut Network)) ->
     });
     network.simulation.crash_host(network.clients[0].host);
     network.run_rounds(2.0);
-    network.queue_group_text(1, text);
+    for text in texts {
+        network.queue_group_text(1, text);
+        network.run_rounds(1.0);
+    }
     network.wait_until(40, |network| {
         network.call_client(1, Client::erase_expired_messages).unwrap();
         network.list_states(1).is_empty()
@@ -766,7 +769,7 @@ fn expire_rejected_text(text: &str, while_stopped: impl FnOnce(&mut Network)) ->
 #[test]
 fn rejected_text_of_several_cells_returns_whole_after_it_has_disappeared() {
     let text = qpost_fixtures::create_random_text(0, 12_000);
-    let mut network = expire_rejected_text(&text, |network| network.run_rounds(100.0));
+    let mut network = expire_rejected_texts(&[&text], |network| network.run_rounds(100.0));
     network.wait_until(60, |network| network.get_group(1).membership == Membership::Removed);
     network.run_rounds(20.0);
     assert_eq!(network.list_held_flags(1), [true], "L607");
@@ -780,7 +783,7 @@ fn rejected_text_of_several_cells_returns_whole_after_it_has_disappeared() {
 
 #[test]
 fn writer_is_told_of_a_rejected_text_that_has_disappeared_and_whose_cell_has_expired() {
-    let mut network = expire_rejected_text("rejected", |network| network.run_rounds_with_expiry(30, 8));
+    let mut network = expire_rejected_texts(&["rejected"], |network| network.run_rounds_with_expiry(30, 8));
     network.wait_until(40, |network| network.get_group(1).membership == Membership::Removed);
     let get_state = async |client: &Client| client.store.read(|records| records.get_message_state(0).map(drop));
     network.run_rounds(20.0);
@@ -835,4 +838,18 @@ fn text_that_an_announcer_reads_during_its_announcement_gets_the_missed_lifetime
     assert!(network.list_states(0).iter().all(|state| state.is_unsent()));
     let message = network.call_client(0, async |client| client.list_inbox(0).await).unwrap().remove(0);
     assert_eq!(message.timer.and_then(|timer| timer.lifetime_seconds), Some(3600), "S733");
+}
+
+#[test]
+fn several_rejected_texts_that_have_disappeared_cause_no_gap_after_their_release() {
+    let texts = ["0", "1", "2", "3", "4", "5", "6", "7"];
+    let mut network = expire_rejected_texts(&texts, |_| ());
+    network.wait_until(90, |network| network.list_held_flags(1) == [true; 8]);
+    network.change_members(0, &[1], &[]);
+    network.wait_until(60, |network| network.get_group(1).membership == Membership::Joined);
+    (0..8).for_each(|id| network.call_client(1, async |client| client.release_message(id).await).unwrap());
+    network.wait_until(90, |network| network.list_texts(0).len() == texts.len());
+    let inbox = network.call_client(0, async |client| client.list_inbox(0).await).unwrap();
+    assert_eq!(network.list_texts(0), texts);
+    assert!(inbox.iter().all(|message| message.missing_count == 0), "W841");
 }

@@ -1,9 +1,11 @@
 //! The sent texts that have disappeared although the members have rejected them. The device keeps no copy, so it fetches their cells again.
 
+use std::collections::BTreeMap;
+
 use qpost_messaging::groups::{Group, RejectedText};
 use qpost_messaging::messages::{ChunkSet, Message, MessageId, Payload};
+use qpost_protocol::ClientId;
 use qpost_protocol::keys::NetworkId;
-use qpost_protocol::{ClientId, Round};
 
 use super::super::chunks::StoredChunk;
 use super::super::held_messages::ORIGINAL_IDS;
@@ -65,29 +67,33 @@ impl Transaction<'_> {
         if lost_ids.is_empty() { Ok(()) } else { self.discard_refetched_chunks(id, |other| lost_ids.contains(&other)) }
     }
 
-    /// Stores the chunks of the rejected texts in this client's own `payload` to group `id`, which it has read in `round`. Each complete
-    /// text returns to the outbox, and is held.
-    pub fn record_refetched_payload(
-        &mut self,
-        (id, network): (ClientId, NetworkId),
-        payload: &Payload,
-        round: Round,
-    ) -> Result<()> {
-        let (group, peer, stream) = (self.get_group(id)?, self.load_complete_peer(id)?, (id, self.mailbox_ids[0]));
-        let texts = self.list_rejected_texts(&peer, &group)?;
+    /// Stores the chunks of the rejected texts in this client's own `payload` to group `id`.
+    pub fn record_refetched_payload(&mut self, id: ClientId, payload: &Payload) -> Result<()> {
+        let texts = self.list_rejected_texts(&self.load_complete_peer(id)?, &self.get_group(id)?)?;
         let is_awaited = |chunks: ChunkSet| texts.iter().any(|text| text.is_certain && text.id == chunks.id);
-        for (chunks, index, count, bytes) in payload.iter_chunks().filter(|&(chunks, ..)| is_awaited(chunks)) {
-            self.store_group_chunk(&(stream, StoredChunk { chunks, index, bytes: bytes.to_vec() }))?;
+        for (chunks, index, bytes) in payload.iter_chunks().filter(|&(chunks, ..)| is_awaited(chunks)) {
+            self.store_group_chunk(&((id, self.mailbox_ids[0]), StoredChunk { chunks, index, bytes: bytes.to_vec() }))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the refetched texts of `group`, which has `id`, to the outbox once all are complete, or no further cell will be read. The
+    /// caller holds them together, so that they return their sequence numbers.
+    pub fn restore_refetched_texts(&mut self, id: ClientId, group: &Group, network: NetworkId) -> Result<()> {
+        let Some(is_finished) = group.is_refetch_finished() else { return Ok(()) };
+        let (peer, stream) = (self.load_complete_peer(id)?, (id, self.mailbox_ids[0]));
+        let (secret, mut messages) = (group.derive_sealing_secret(network), BTreeMap::new());
+        for chunks in self.list_stream_chunk_sets(stream)? {
             let stored = self.list_erasable(GROUP_CHUNKS, get_stream_chunk_keys(stream, chunks))?;
-            if stored.len() < count.into() {
-                continue;
-            }
             let bytes = Vec::from_iter(stored.into_iter().flat_map(|(_, chunk)| chunk.bytes));
-            self.remove_values(GROUP_CHUNKS, get_stream_chunk_keys(stream, chunks))?;
-            if let Some(message) = group.derive_sealing_secret(network).open_content(&peer.contact, chunks, &bytes) {
-                self.restore_rejected_text(id, chunks.id, message)?;
-                self.update_group(id, |records, group| records.hold_group_texts(id, group, round))?;
-            }
+            messages.extend(secret.open_content(&peer.contact, chunks, &bytes).map(|message| (chunks.id, message)));
+        }
+        let texts = self.list_rejected_texts(&peer, group)?;
+        if is_finished || texts.iter().all(|text| !text.is_certain || messages.contains_key(&text.id)) {
+            self.discard_refetched_chunks(id, |other| messages.contains_key(&other))?;
+            messages
+                .into_iter()
+                .try_for_each(|(message_id, message)| self.restore_rejected_text(id, message_id, message))?;
         }
         Ok(())
     }

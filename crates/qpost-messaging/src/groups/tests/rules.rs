@@ -695,7 +695,8 @@ fn owner_tells_a_newcomer_only_of_a_text_under_the_old_key_that_follows_its_addi
 
 #[test]
 fn directed_tests_fail_without_their_rules() {
-    let mutations: [(Rule, fn()); 14] = [
+    let mutations: [(Rule, fn()); 15] = [
+        (Rule::DateReturnByRequest, member_that_has_left_is_told_only_of_a_text_that_follows_its_repeated_invitation),
         (Rule::QueueRequestAfterRestore, restored_owner_applies_a_request_that_matches_the_list_of_its_backup),
         (Rule::DemoteOnlyMember, change_to_read_only_before_the_replies_undoes_no_removal),
         (Rule::MaskPredecessor, newcomer_learns_no_time_from_the_identifier_of_an_earlier_text),
@@ -1759,4 +1760,27 @@ fn restored_owner_applies_a_request_that_matches_the_list_of_its_backup() {
     let roles = Vec::from_iter(restored.members.iter().map(|member| (member.id.0, member.is_writer)));
     assert_eq!(roles, [(0, true), (2, true), (3, false), (1, true)], "W839");
     assert_eq!(take_snapshot(&mut restored, MEMBER).recipient_state.addition_unix_millis, 9 * 60_000);
+}
+
+/// The user invites client 2 again in round 5. The owner reads its departure, and starts the epoch, in round 30.
+#[test]
+fn member_that_has_left_is_told_only_of_a_text_that_follows_its_repeated_invitation() {
+    for round in [4, 6] {
+        let (mut owner, mut writer) = create_lagging_member(&mut Rng::seed_from_u64(78));
+        let mut member = Group::from_snapshot(OTHER, ClientId(0), take_snapshot(&mut owner, OTHER)).unwrap();
+        let mut conversation = Conversation::default();
+        apply_snapshots(&mut owner, std::slice::from_mut(&mut writer));
+        member.accept_invitation();
+        member.leave_group();
+        owner.request_changes(&[Change::Add { id: OTHER, is_writer: true }], 5 * 60_000).unwrap();
+        send_text(&mut writer, &mut conversation, round, 70).unwrap();
+        deliver_reply(&mut member, &mut owner);
+        apply_reading(&mut owner, 30);
+        apply_snapshots(&mut owner, std::slice::from_mut(&mut writer));
+        member.handle_snapshot(take_snapshot(&mut owner, OTHER), 0);
+        writer.update_audiences(&mut conversation.outgoing);
+        poll_permit(&mut writer, &conversation, 31)
+            .inspect(|permit| member.handle_omissions(MEMBER, &permit.omissions));
+        assert_eq!(member.poll_loss(), round > 5, "L840: round {round}");
+    }
 }
