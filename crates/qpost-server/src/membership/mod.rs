@@ -278,14 +278,14 @@ impl MembershipTask<'_> {
         let downloads = &Downloads::default();
         let contact = |endpoint| async move {
             let (mut bootstrap_peer, lineage) = connect_to_current_peer(membership, &endpoint).await?;
-            // A member that refuses the ledger would only raise its quorum, so the download precedes the request to join.
-            let later_view = match lineage > context.lineage {
-                true => match fetch_later_view(context, &mut bootstrap_peer, downloads).await {
-                    result @ (Ok(_) | Err(JoinError::LineageStalled)) => Some(result),
-                    Err(error) => return Err(error),
-                },
-                false => None,
-            };
+            // A member that refuses the ledger would only raise its quorum, so the installation precedes the request to join.
+            // Only a stalled lineage with a certificate is installed on the condition of membership.
+            if lineage > context.lineage {
+                match fetch_later_view(context, &mut bootstrap_peer, downloads).await {
+                    Err(JoinError::LineageStalled) => {}
+                    result => return result,
+                }
+            }
             // Otherwise all known servers have left, and the next test asks the members of the bootstrap peer's state.
             if is_reachable && let Some(refusal) = bootstrap_peer.request_join(announcement.clone()).await? {
                 // A joint join needs the requests at one member, so this server asks all. It downloads only to erase its keys.
@@ -297,8 +297,8 @@ impl MembershipTask<'_> {
                 tracing::info!("cannot join yet: {refusal}");
                 context.progress.lock().waiting_reason = Some(format!("cannot join yet: {refusal}"));
             }
-            if let Some(result) = later_view {
-                return result;
+            if lineage > context.lineage {
+                return Err(JoinError::LineageStalled);
             }
             bootstrap_peer
                 .fetch_view(
