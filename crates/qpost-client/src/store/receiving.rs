@@ -63,8 +63,9 @@ impl<Raw: Readable> Records<Raw> {
     /// Like [`Self::filter_inbox`], but a follower's list ends before a hidden message that an unblocking would not list again.
     pub fn list_inbox_without_record(&self, filter: &InboxFilter) -> Result<Vec<InboxMessage>> {
         let mut listing = self.load_listing(filter)?;
-        let end_index =
-            self.find_passed_indices(filter, &listing)?.into_values().min().filter(|_| filter.start_index > 0);
+        // A follower that asks for only the latest messages continues at the end of the inbox.
+        let can_wait = filter.start_index > 0 || (filter.is_follower && filter.limit.is_none());
+        let end_index = self.find_passed_indices(filter, &listing)?.into_values().min().filter(|_| can_wait);
         listing.messages.retain(|message| end_index.is_none_or(|end_index| message.index < end_index));
         Ok(listing.messages)
     }

@@ -222,3 +222,18 @@ fn follower_that_starts_during_a_block_gets_a_message_that_another_listing_has_r
         assert_eq!([(); 2].map(|()| poll_texts(&alice, &mut filter)), ["a", ""], "L856");
     }
 }
+
+#[test]
+fn follower_from_index_0_waits_at_a_hidden_message_that_cannot_be_recorded() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    for (round, sender, text) in [(0, &carol, "a"), (1, &bob, "b"), (2, &carol, "c")] {
+        alice.receive_cell(sender, &sender.send_message(&alice, text, round), None);
+    }
+    run_call(alice.client.list_inbox(0));
+    alice.update(|records| records.set_blocked(&bob.contact, true));
+    let texts = [false, true].map(|is_follower| {
+        let filter = InboxFilter { is_follower, ..InboxFilter::default() };
+        list_texts(alice.client.store.read(|records| records.list_inbox_without_record(&filter)).unwrap())
+    });
+    assert_eq!(texts, ["ac", "a"], "L856");
+}

@@ -188,14 +188,14 @@ fn follow_inbox(client: &LocalClient, senders: &SearchQuery, mut filter: InboxFi
     if client.get_status()?.network.is_none() {
         print_remark("The client is not running, so no mail arrives until `qpost client run` starts.");
     }
-    // Otherwise a filter that selects no message would not advance.
+    // Otherwise a limit that selects no message would not advance.
     let last_message =
         client.filter_inbox(InboxFilter { limit: Some(1), is_peek: true, ..InboxFilter::default() })?.pop();
-    let end_index = last_message.map(|last| last.index + 1);
+    let end_index = last_message.filter(|_| filter.limit.is_some()).map(|last| last.index + 1);
     loop {
         let entries = read_inbox(client, senders, &mut filter)?;
         let start_index = filter.start_index.max(end_index.unwrap_or(0));
-        filter = InboxFilter { start_index, is_unread: filter.is_unread, is_peek: true, ..InboxFilter::default() };
+        filter = InboxFilter { start_index, from: String::new(), limit: None, ..filter };
         match args.json {
             true => entries
                 .iter()
