@@ -5,6 +5,7 @@
 **How it showed.** A user set a lifetime after a backup, and the contact wrote a text before it had fetched that. The text disappeared at both ends. The restored client read it again, and kept it.
 
 **Cause.** The text does not carry that setting. The restored client learned it from the contact's next cell, and a setting reached no direct text that had already arrived.
+Since the fix of [L859](L859-ended-lifetime-of-a-backup.md), that also holds for a lifetime that the backup has, and after a move.
 
 **A failed attempt.** For one to two retention periods, a setting also reached the texts that were written before a restore and had arrived after it. That passed the test. A model that reviewed it
 found two ways in which it erased a text that both ends had kept, so it was undone.

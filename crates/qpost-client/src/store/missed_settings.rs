@@ -36,6 +36,8 @@ const SHOWN_PENDING_TIMERS: Table<TimerSetting> = Table::with_version(232, 1);
 const UNDATED_HISTORIES: Table<ClientId> = Table::with_version(226, 1);
 /// The settings at the latest restore, unless release 0.4.0 has made that.
 const RESTORED_SETTINGS: Table<BTreeMap<ClientId, TimerSetting>> = Table::with_version(242, 1);
+/// By peer: the first change by the user since the latest restore. From it on, the history lacks no change of another store.
+const FIRST_OWN_SETTINGS: Table<TimerSetting> = Table::with_version(254, 1);
 /// Those of the latest submission.
 const ROUND_TIMES: Table<RoundTimes> = Table::with_version(227, 1);
 
@@ -71,6 +73,20 @@ impl<Raw: Readable> Records<Raw> {
     fn load_setting_history(&self, peer: ClientId) -> Result<SettingHistory> {
         let history = self.get(SETTING_HISTORIES, (peer.0.into(), 0, 0))?;
         history.map_or_else(|| self.get_timer_setting(peer).map(SettingHistory::from_setting), Ok)
+    }
+
+    /// Returns whether a restore can have lost a change by the user that was in effect for `peer` at `unix_millis`.
+    fn may_lack_own_change(&self, peer: ClientId, unix_millis: u64) -> Result<bool> {
+        let Some(restore) = self.get(RESTORE, SINGLE_KEY)? else { return Ok(false) };
+        let bound = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(restore.sending_round);
+        if bound.is_some_and(|(times, round)| times.get_start_millis(round.saturating_add(1)) <= unix_millis)
+            || (is_group_id(peer) && !self.find_group(peer)?.is_some_and(|group| group.is_owned()))
+        {
+            return Ok(false);
+        }
+        let setting = self.load_setting_history(peer)?.find_longest_setting(unix_millis);
+        let settings = self.get(FIRST_OWN_SETTINGS, (peer.0.into(), 0, 0))?.zip(setting);
+        Ok(settings.is_none_or(|(first, setting)| first.merge_setting(setting) != setting))
     }
 
     /// Returns the changes before the current `setting` whose notices to `peer` can still lack their receipts.
@@ -129,6 +145,7 @@ impl Transaction<'_> {
     pub(super) fn record_restored_settings(&mut self) -> Result<()> {
         let peers = self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32));
         let settings = peers.map(|peer| Ok((peer, self.get_timer_setting(peer)?))).collect::<Result<_>>()?;
+        self.remove_values(FIRST_OWN_SETTINGS, ALL_KEYS)?;
         for key in self.tables.list_keys(OWN_CHANGES)? {
             let change = self.get(OWN_CHANGES, key)?.map(|change| OwnChange { is_restored: true, ..change });
             change.map_or(Ok(()), |change| self.insert(OWN_CHANGES, key, &change))?;
@@ -160,6 +177,10 @@ impl Transaction<'_> {
 
     /// Records that the user has made `setting` at `unix_millis`, which [`Self::date_settings`] verifies.
     pub(super) fn record_own_change(&mut self, peer: ClientId, setting: TimerSetting, unix_millis: u64) -> Result<()> {
+        let key = (peer.0.into(), 0, 0);
+        if self.get(RESTORE, SINGLE_KEY)?.is_some() && self.get(FIRST_OWN_SETTINGS, key)?.is_none() {
+            self.insert(FIRST_OWN_SETTINGS, key, &setting)?;
+        }
         let boot = self.boot_time.map(|time| (time.boot_id, unix_millis.saturating_sub(time.uptime_millis)));
         let change =
             OwnChange { setting, previous_setting: Some(self.get_timer_setting(peer)?), boot, is_restored: false };
@@ -310,6 +331,8 @@ impl Transaction<'_> {
         let reference = MessageReference::Inbox(index);
         if is_group_id(peer) {
             self.schedule_missed_timer(&self.load_setting_history(peer)?, (peer, position, reference, unix_millis))
+        } else if self.may_lack_own_change(peer, unix_millis)? {
+            Ok(())
         } else {
             self.apply_missed_setting(peer, position, reference, unix_millis)
         }
@@ -344,6 +367,11 @@ impl Transaction<'_> {
         let (peer, position, reference, written_unix_millis) = message;
         match history.find_longest_setting(written_unix_millis) {
             Some(setting) if setting.shortens_lifetime(self.get_message_setting(reference)?) => {
+                if matches!(reference, MessageReference::Inbox(_))
+                    && self.may_lack_own_change(peer, written_unix_millis)?
+                {
+                    return Ok(());
+                }
                 self.insert(PENDING_TIMERS, (peer.0.into(), position, 0), &message)
             }
             _ => Ok(()),

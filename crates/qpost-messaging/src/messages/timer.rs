@@ -103,7 +103,8 @@ pub struct RoundTimes {
 }
 
 impl RoundTimes {
-    fn get_start_millis(self, round: Round) -> u64 {
+    /// Returns the start of `round`.
+    pub fn get_start_millis(self, round: Round) -> u64 {
         self.start_unix_millis.saturating_add(round.saturating_mul(self.round_millis))
     }
 

@@ -355,6 +355,8 @@ fn cancelled_change_that_the_original_can_have_sent_reaches_a_text_of_the_contac
     assert!(run_call(alice.client.cancel_message(0)));
     alice.update(|records| {
         (records.unix_millis, records.boot_time) = (online_unix_millis, boot_time(100));
+        // A lifetime of the backup reaches only a text from after this round.
+        records.record_sending_round(92)?;
         records.date_settings(100)
     });
     alice.receive_cell(&bob, &bob.submit_cell(95, DELIVERED).unwrap(), None);
@@ -378,4 +380,37 @@ fn restored_setter_keeps_a_text_from_between_two_lifetimes() {
     notices[1..].iter().for_each(|notice| bob.receive_cell(&alice, notice, (notice.0 == 85).then_some(95)));
     alice.receive_cell(&bob, &first_cell, None);
     assert_eq!([alice.list_lifetimes(&bob)[1], bob.list_lifetimes(&alice)[1]], [None; 2]);
+}
+
+/// The original can have ended or cancelled the lifetime before the text, which is from minute -5.
+#[test]
+fn lifetime_of_a_backup_reaches_no_text_from_before_the_restore() {
+    for (is_changed_again, sending_round, expected) in
+        [(false, None, None), (false, Some(100), None), (false, Some(92), Some(60)), (true, Some(100), Some(30))]
+    {
+        let (alice, bob) = create_online_pair();
+        alice.change_setting_offline(bob.contact.id, Some(60), [20, 0]);
+        let (alice, content) =
+            (restore_after_minutes(&alice.write_backup(), 7, 0), CompressedContent::from_text("text"));
+        if is_changed_again {
+            alice.change_setting_offline(bob.contact.id, Some(30), [10, 0]);
+        }
+        sending_round.into_iter().for_each(|round| alice.update(|records| records.record_sending_round(round)));
+        bob.update_at([-5; 2], |records| {
+            records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop)
+        });
+        alice.receive_cell(&bob, &bob.submit_cell(101, DELIVERED).unwrap(), None);
+        assert_eq!(alice.list_lifetimes(&bob).pop(), Some(expected), "L859: sending_round is {sending_round:?}");
+    }
+}
+
+#[test]
+fn lifetime_of_a_restored_owner_reaches_no_group_text_from_before_the_restore() {
+    let (parties, group) = create_group_members();
+    parties[0].record_round_times();
+    parties[0].change_setting_offline(group.id, Some(60), [20, 0]);
+    parties[0].update(|records| records.record_restore(Default::default()));
+    send_group_text(&parties, (&group, 1), 100, None);
+    parties[0].update(|records| records.apply_pending_timers(&UnreadSender(None)));
+    assert_eq!(parties[0].list_group_lifetimes(&group), [None], "L859");
 }
