@@ -6,6 +6,6 @@
 
 **Cause.** The command became the directory's owner before it read the file.
 
-**Fix.** Those commands, `install-genesis` and `client init` read their token first, unless the directory's owner owns a part of its path. A reviewing model asked for that, since the owner could redirect it. Other input files must still be readable by the owner, or come from standard input.
+**Fix.** Those commands, `install-genesis` and `client init` read their token first, unless its path has a link, or another account can change it. A reviewing model asked for that, since the directory's owner could redirect it. Other input files must still be readable by the owner, or come from standard input.
 
 **Test.** `token_files_that_only_root_can_read_set_up_the_directory_of_another_account`. It shows the bug only if root runs it.

@@ -23,13 +23,21 @@ pub fn find_directory<'a>(command: &Command, matches: &'a ArgMatches) -> Option<
     }
 }
 
-/// Replaces `argument` by the content of the file that it names, if that has a token. The account `user_id` must own no part of
-/// the path, since it could otherwise redirect that to another secret of root.
-fn inline_token_file(argument: &mut String, user_id: u32) {
-    let is_foreign = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.uid() != user_id);
-    let paths = [std::path::absolute(&argument), Path::new(argument).canonicalize()];
+/// Replaces `argument` by the content of the file that it names, if that has a token. The path must have no symbolic link, and only
+/// root or the user of `sudo` may be able to change it, since another account could redirect it to another secret of root.
+fn inline_token_file(argument: &mut String) {
+    const STICKY_BIT: u32 = 0o1000;
+    const SHARED_WRITE_BITS: u32 = 0o022;
+    let sudo_user_id = std::env::var("SUDO_UID").ok().and_then(|text| text.parse().ok());
+    let is_protected = |path: &Path| {
+        path.symlink_metadata().is_ok_and(|metadata| {
+            !metadata.is_symlink()
+                && (metadata.uid() == 0 || Some(metadata.uid()) == sudo_user_id)
+                && (metadata.mode() & SHARED_WRITE_BITS == 0 || metadata.mode() & STICKY_BIT != 0)
+        })
+    };
     let is_trusted =
-        paths.iter().all(|path| path.as_ref().is_ok_and(|path| path.is_file() && path.ancestors().all(is_foreign)));
+        std::path::absolute(&argument).is_ok_and(|path| path.is_file() && path.ancestors().all(is_protected));
     let text = is_trusted.then(|| load_token_text(argument).ok()).flatten();
     if let Some(text) = text.filter(|text| text.contains(TOKEN_PREFIX)) {
         *argument = text;
@@ -44,7 +52,7 @@ pub fn run_as_owner(directory: &Path, mut cli: Cli) -> Result<()> {
         return run_command(cli);
     };
     // A token is secret, so only root may be able to read its file.
-    cli.find_token_argument().into_iter().for_each(|argument| inline_token_file(argument, metadata.uid()));
+    cli.find_token_argument().into_iter().for_each(inline_token_file);
     let user_id = Uid::from_raw(metadata.uid());
     let user = User::from_uid(user_id).ok().flatten();
     let group_id = user.as_ref().map_or(Gid::from_raw(metadata.gid()), |user| user.gid);

@@ -44,6 +44,8 @@ fn token_files_that_only_root_can_read_set_up_the_directory_of_another_account()
     assert_eq!(owner_ids[0], owner_ids[1]);
     if owner_ids[0] == OTHER_USER_ID {
         std::os::unix::fs::symlink("../grant.txt", root.join("server/grant.txt")).unwrap();
+        std::os::unix::fs::symlink("server/grant.txt", root.join("link.txt")).unwrap();
+        assert_failure(root, "server set-address --dir server --address 127.0.0.1:3 link.txt", "Permission denied");
         assert_failure(
             root,
             "server set-address --dir server --address 127.0.0.1:3 server/grant.txt",
