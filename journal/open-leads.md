@@ -32,6 +32,8 @@ Models that tested 0.4.0 and its fixes had no time for these. They come from rea
   - After any network restart, a resent text that is rejected and has disappeared gives a notice of loss instead of returning.
   - The browser test of an announcer's warning got no announcement within 90 s (one run of four, at a load of 300 on 32 cores).
   - With 20% of 25 servers altering replies, the lab reported two late reads, and an announcement took 19 rounds instead of 15 (one run).
+- **Servers**
+  - Root's command follows a link at `identity.key` to choose its account, so a directory's owner can make it stay root (by reading).
 
 ## Settled leads on mail
 

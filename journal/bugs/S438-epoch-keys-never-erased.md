@@ -45,6 +45,7 @@ A second model has checked this. A timeout, or an erasure at SIGTERM, is such a 
 |---|---|
 | The masks come from the epoch keys, so nothing is dealt. | A dealing would miss the holders that are down, and then fewer than all could help. Any input quorum must suffice. |
 | The quorum is D + 2, and not the input quorum of D + 1 + t. | An order or a restart can lower t to 1, and then delivers with D + 2 holders. The higher quorum would protect a stopped 40%, and lose those messages. |
+| The sharing's randomness derives from the key. | It draws nothing from the server's entropy, so seeded runs keep their sequences. Whoever can compute it has the key already. |
 | Only a key that the ledger has replaced is encrypted. | A later epoch could otherwise use it, and its submissions would depend on the holders of an earlier one. |
 | Only the epochs that a process has seen as current under version 5 get a quorum. | The holders of an earlier one may have restricted their keys under 0.4.0, without masks. |
 
@@ -52,7 +53,7 @@ A second model has checked this. A timeout, or an erasure at SIGTERM, is such a 
 fewer masks give another secret. In `key_escrow.rs`, a saved message survives a crash of all servers with wrong masks from a fifth and 30% still down, a restart with five key holders, and a long wait below the quorum.
 
 A reviewing model found that a restriction could race with the unlocking and keep no link key, that requests for masks cost a key exchange each, and that an encrypted key could be announced again. Those are
-fixed, without a test: the simulation runs the pipelines on one thread.
+fixed, without a test: the simulation runs the pipelines on one thread. It then read the final change, and kept it. 102 new seeds of the lab's simulation passed.
 
 **Cost.** Two key exchanges and about 100 stored bytes per key holder and epoch, and one exchange of 40 bytes with each after a start. Until then, the server acknowledges no submission.
 
