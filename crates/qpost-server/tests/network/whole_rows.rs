@@ -18,7 +18,7 @@ use crate::endorsement::list_unanswered_rounds;
 
 /// The reply quorum of whole rows is 64, and that of half ones 52.
 const SERVER_COUNT: u16 = 75;
-/// The clients from which each round has selectors to merge.
+/// With these clients, some rounds have selectors to merge. Others have none, since the passes with half rows rotate.
 const MERGED_CLIENT_COUNT: usize = 8;
 const COLLUDERS: Range<u16> = 62..SERVER_COUNT;
 
@@ -121,15 +121,18 @@ fn colluders_that_deal_no_selectors_leave_no_round_unanswered() {
     cluster.assert_all_read(0);
 }
 
-/// The other 58 dealers are too few for a merged layer.
+/// The other 58 dealers are too few for a merged layer. With 12 clients, every round has selectors to merge.
 #[test]
 #[ignore = "takes minutes"]
 fn attempt_that_lacks_dealers_for_merged_selectors_is_retried_with_half_rows_in_its_round() {
-    let (mut cluster, widths) = start_with_clients(MERGED_CLIENT_COUNT, |_| Withholder(&["poll_selectors"]));
+    let (mut cluster, widths) = start_with_clients(12, |_| Withholder(&["poll_selectors"]));
     cluster.crash_servers(58..COLLUDERS.start.into());
     cluster.run_rounds(8);
     assert_eq!(list_unanswered_rounds(&cluster, 3..9), [0; 0], "widths is {widths:?}");
-    assert!(list_rounds(&widths, FetchWidth::Half).len() >= 6, "widths is {widths:?}");
+    assert_eq!(list_rounds(&widths, FetchWidth::Half), Vec::from_iter(2..10), "widths is {widths:?}");
+    let reasons = cluster.servers[0].log.lock().abort_reasons.clone();
+    let failure_count = reasons.iter().filter(|reason| reason.contains("PollSelectors needs 59 servers")).count();
+    assert!(failure_count >= 8, "reasons is {reasons:?}");
 }
 
 #[test]
