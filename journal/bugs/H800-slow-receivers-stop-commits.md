@@ -8,8 +8,8 @@ the others left their running shuffle. One that outlasted its round thus never e
 
 **Fix.** A server follows more than t others only once fewer than a quorum of its attempt's participants remain. Their departure then has the effect of their crash.
 
-**Review.** Another model found the rule safe and bounded, but noted that Byzantine servers could keep honest ones in a poll attempt until its retry is too late. A server thus follows into that retry at 0.85 of the round
-at the latest, when it also abandons a slow leader. No test has Byzantine servers that stay, or counts the polls beside slow receivers.
+**Review.** Another model found the rule safe and bounded, but noted that Byzantine servers could keep honest ones in a poll attempt until its retry is too late. A server with spare capacity thus follows into the first retry
+at 0.85 of the round at the latest, even if its quorum would have finished soon after. No test has Byzantine servers that stay, or counts the polls beside slow receivers.
 
 **Test.** `three_slow_receivers_of_10_end_no_shuffle_of_the_other_seven`. The simulation has no separate downlink, so it charges 24 µs per received byte. The tester's case passed in 2 of 2 runs,
 in which the latest commit was at most 2 rounds old.

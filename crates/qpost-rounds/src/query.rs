@@ -64,9 +64,8 @@ pub struct ServerQuery<'a> {
     pub uncounted_refusal: Option<Refusal>,
     /// Whether each timeout doubles the running requests, because most candidates may have left.
     pub has_exponential_hedging: bool,
-    /// How long the query waits for the last servers once it has contacted all, and most have sent a response.
+    /// How long the query waits for the last servers once it has contacted all, and more than those have sent a response.
     pub straggler_timeout: Option<Duration>,
-    contacted_count: usize,
     response_count: usize,
     last_error: Option<String>,
 }
@@ -90,7 +89,6 @@ impl<'a> ServerQuery<'a> {
             uncounted_refusal: None,
             has_exponential_hedging: false,
             straggler_timeout: None,
-            contacted_count: 0,
             response_count: 0,
             last_error,
         }
@@ -114,7 +112,6 @@ impl<'a> ServerQuery<'a> {
     /// Contacts the next `count` servers at once.
     pub fn start_requests(&mut self, count: usize) {
         for endpoint in self.candidates.drain(self.candidates.len().saturating_sub(count)..) {
-            self.contacted_count += 1;
             self.running.push(Box::pin(send_request(self.session, endpoint, self.request.clone())));
         }
     }
@@ -143,7 +140,7 @@ impl<'a> ServerQuery<'a> {
         {
             self.start_requests(1);
             let result = match self.candidates.is_empty() {
-                true => match self.straggler_timeout.filter(|_| 2 * self.response_count > self.contacted_count) {
+                true => match self.straggler_timeout.filter(|_| self.response_count > self.running.len()) {
                     Some(timeout) => limit_idle_time(self.session, timeout, self.running.next()).await.ok()?,
                     None => self.running.next().await,
                 },

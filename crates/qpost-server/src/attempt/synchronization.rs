@@ -126,12 +126,14 @@ impl Attempt<'_> {
         let next = wait_for_peer_attempt(self.driver, self.id.get_successor(), is_participant).await;
         let count_remaining =
             |state: &InboxState| self.find_ready_servers(state).iter().filter(|&id| is_participant(id)).count();
-        // Byzantine servers could otherwise keep the others in this attempt until a retry of the polls is too late.
+        // Byzantine servers could otherwise keep the others in this attempt until a retry of the polls is too late. Under an
+        // overload, that retry would be no faster.
         let is_poll_retry = self.driver.topic == Topic::Poll && next.round == self.id.round;
+        let has_deadline = is_poll_retry && self.id.index == 0 && self.has_spare_capacity();
         tokio::select! {
             biased;
             () = self.wait_for_value(|state| (count_remaining(state) < self.quorum).then_some(())) => {}
-            () = self.context.sleep_until_round_time(self.id.round + 1, SLOW_POLL_ABORT_TIME), if is_poll_retry => {}
+            () = self.context.sleep_until_round_time(self.id.round + 1, SLOW_POLL_ABORT_TIME), if has_deadline => {}
         }
         next
     }

@@ -99,12 +99,15 @@ fn client_without_answers_keeps_one_committee_open_and_downloads_no_known_epoch(
     cluster.assert_all_read(6);
 }
 
-/// Its connections to server 9 complete their handshake, and then receive nothing.
-struct StallingSockets(Arc<dyn Sockets>);
+/// Its connections to server 9 complete their handshake, and then receive nothing. Those to the given number of first servers fail.
+struct StallingSockets(Arc<dyn Sockets>, usize);
 
 impl Sockets for StallingSockets {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
+            if (0..self.1).any(|server| address.starts_with(&format!("server{server}:"))) {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
             let mut stream = self.0.connect(address).await?;
             if address.starts_with("server9:") {
                 stream.reader =
@@ -147,12 +150,22 @@ impl Observer for EpochEraser {
     }
 }
 
-/// No server has the next epoch when the client first asks for it.
 #[test]
 fn slow_server_does_not_delay_the_next_query_for_an_epoch() {
+    assert_next_epoch_is_prompt(0);
+}
+
+/// Only half of the candidates respond.
+#[test]
+fn slow_server_does_not_delay_the_next_query_for_an_epoch_beside_unreachable_ones() {
+    assert_next_epoch_is_prompt(4);
+}
+
+/// No server has the next epoch when the client first asks for it. It cannot connect to `unreachable_count` servers.
+fn assert_next_epoch_is_prompt(unreachable_count: usize) {
     let mut cluster = Cluster::start_network(1, 10, ParameterChanges { epoch_rounds: Some(6), ..Default::default() });
-    cluster.restart_client_with(0, |environment| Environment {
-        sockets: Arc::new(StallingSockets(environment.sockets)),
+    cluster.restart_client_with(0, move |environment| Environment {
+        sockets: Arc::new(StallingSockets(environment.sockets, unreachable_count)),
         ..environment
     });
     cluster.run_rounds(1);
