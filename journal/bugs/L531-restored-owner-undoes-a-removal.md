@@ -30,6 +30,9 @@ fail without `ApplyNewestList` and `ReplyAfterOmission`.
 **Open.** The only honest reader of the removal was added after the backup and has no retained reply with a tag, since it is absent, removed or only invited, or has its list from release 0.4.0, or has since left, been restored or been revoked. The owner cannot wait for a client that it does not know, and one that has left
 has erased its lists. `restored_owner_learns_a_removal_that_only_a_later_member_has_read` is expected to fail.
 
+A change to read-only under release 0.4.0 is undone too, since any member can forge the roles of a list without a tag. Asking the user about each, as for a removal, was not built.
+`restored_owner_repeats_a_change_to_read_only_of_release_0_4_0` is expected to fail.
+
 **Elsewhere.** A backup from between a confirmation and its epoch held every text until the next renewal (seed 71154). That epoch now starts at once. A model that tested this fix on real processes found that an addition in the backup's queue started a new membership,
 which no earlier list could end. It now dates from the backup. The same model found that writers waited for good on lists without a tag.
 

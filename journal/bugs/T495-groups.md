@@ -83,7 +83,9 @@ Two of the seeds 380000 to 384999 showed further errors of the expectations. Bot
 A reviewing model found both wider than these reasons. They now need the repeated invitation, and a later membership from before the confirmation that no client has read.
 
 The seeds 400000 to 409999 had one failure at their first run, on commit c06c6d87. In 404977, a restart lost a writer's snapshots of a member's removal and second addition. That member rejected the writer's next text, which had the key of its
-first membership, and gave the notice of loss, as a newcomer does. The narrowed `follows_own_removal` had omitted that case. It now also accepts a text that was queued after the reader's removal, and still needs the notice.
+first membership, and gave the notice of loss, as a newcomer does. The narrowed `follows_own_removal` had omitted that case. After a restart, it now also accepts a text that its writer queued after the reader's removal without knowing of that. It still needs the notice.
+
+`add_member` reads the owner's queue to tell a change of role from an invitation, so the model cannot see a fault of that queue. Directed tests cover it. What only an earlier copy of the owner has read counts as unread, since its restore erases that.
 
 ## Other tests
 

@@ -7,6 +7,6 @@ Nothing applied, so a member that the user had made read-only went on writing.
 
 **Fix.** A restored owner queues each request. If that starts a membership, its time is that of the request.
 
-**Test.** `restored_owner_applies_a_request_that_matches_the_list_of_its_backup` fails without `QueueRequestAfterRestore`.
+**Test.** `restored_owner_applies_a_request_that_matches_the_list_of_its_backup` fails without `QueueRequestAfterRestore`. The finder's script passes.
 
 **Cost.** Such a request starts an epoch, also if the original has changed nothing.

@@ -6,6 +6,6 @@
 
 **Fix.** They return together, in their order, once all are complete or the refetch has ended.
 
-**Test.** `several_rejected_texts_that_have_disappeared_cause_no_gap_after_their_release`. It was not run without the fix.
+**Test.** `several_rejected_texts_that_have_disappeared_cause_no_gap_after_their_release`. It was not run without the fix. The finder's script passes.
 
-**Cost.** A text waits for the cells of the others, and for the next mailbox reply.
+**Cost.** A text waits for the cells of the others, and for the next mailbox reply. If its writer leaves the group meanwhile, it does not return.

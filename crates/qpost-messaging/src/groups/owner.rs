@@ -87,7 +87,8 @@ pub(super) enum QueuedChange {
 pub(super) struct Invitation {
     /// The time of the request that has started the membership, or 0 if that is unknown.
     unix_millis: u64,
-    /// The time of the latest request, which starts a membership if the owner then learns of a departure or a removal.
+    /// The time of the latest request that no earlier one was waiting for, or 0 if only a backup has one. It starts a membership if
+    /// the owner then learns of a departure or a removal.
     request_unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
     round: Round,
@@ -214,6 +215,7 @@ impl Ownership {
         for invitation in self.invitations.values_mut().filter(|invitation| invitation.round == Round::MAX) {
             invitation.round = reading_round + 1;
         }
+        self.invitations.values_mut().for_each(|invitation| invitation.request_unix_millis = 0);
         self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
         (self.has_unread_snapshot, self.is_sending_last_texts, self.reply_wait) = (true, false, ReplyWait::default());
     }
@@ -447,7 +449,15 @@ impl Group {
         for &Member { id, first_epoch, .. } in
             members.iter().filter(|member| member.id != own_id && is_added(member.id))
         {
-            if old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch)) {
+            let is_new = old_members.iter().all(|old| (old.id, old.first_epoch) != (id, first_epoch));
+            let waiting_invitation = ownership.invitations.get(&id).filter(|invitation| {
+                !is_new
+                    && invitation.request_unix_millis > 0
+                    && (invitation.round == Round::MAX || first_epoch == u64::MAX)
+            });
+            let request_unix_millis =
+                waiting_invitation.map_or(unix_millis, |invitation| invitation.request_unix_millis);
+            if is_new {
                 ownership.invitations.insert(id, Invitation { unix_millis, ..Invitation::default() });
             } else {
                 ownership.invitations.entry(id).or_default().round = Round::MAX;
@@ -455,7 +465,7 @@ impl Group {
                     ownership.requeue_snapshot(id);
                 }
             }
-            ownership.invitations.entry(id).or_default().request_unix_millis = unix_millis;
+            ownership.invitations.entry(id).or_default().request_unix_millis = request_unix_millis;
         }
         Ok(())
     }

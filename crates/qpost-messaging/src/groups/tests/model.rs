@@ -166,7 +166,7 @@ struct Model {
     /// The members of the latest confirmed list that the original had removed, and that had not replied before its last round, or whose
     /// latest addition no client has read.
     silent_ids: BTreeSet<ClientId>,
-    /// Each member of each snapshot that any other client than the owner has read, with its epoch.
+    /// Each member of each snapshot that any other client than the owner has read, with its epoch. A restore erases what the owner has read.
     read_listings: BTreeSet<(ClientId, u64)>,
     /// The number of each epoch that a restored owner has started by a confirmation.
     confirmed_epochs: BTreeSet<u64>,
@@ -640,7 +640,11 @@ impl Model {
                 let earlier_members = self.epochs.range(..owner.confirmed_epoch).flat_map(|(_, (members, _))| members);
                 let first_epochs = earlier_members.filter(|other| other.id == member.id).map(|other| other.first_epoch);
                 first_epochs.max().filter(|&number| number > member.first_epoch).is_some_and(|number| {
-                    self.addition_rounds[&member.id] < owner.confirmed_epoch
+                    self.addition_rounds.get(&member.id).is_some_and(|&round| round < owner.confirmed_epoch)
+                        && self.clients[0]
+                            .lists
+                            .range(number..owner.confirmed_epoch)
+                            .all(|(_, ids)| !ids.contains(&member.id))
                         && self
                             .read_listings
                             .range((member.id, number)..(member.id, owner.confirmed_epoch))
@@ -773,10 +777,12 @@ impl Model {
         };
         let keys = Vec::from_iter(self.network.rows.iter().filter_map(has_key));
         // A cell under the key of an earlier membership can follow the reader's own removal, if a restart has lost its first one, or
-        // the text was queued after that removal.
+        // the writer's snapshot of that removal, after which the text was queued.
         let is_excluded = client.rejection_epochs.get(&index).is_some_and(|number| {
             self.epochs[number].0.iter().all(|member| member.id != client.id)
-                && (self.network.lost_texts.contains(&index) || *number < self.texts[index].round)
+                && (self.network.lost_texts.contains(&index)
+                    || (!self.network.rollbacks.is_empty()
+                        && (self.texts[index].epoch + 1..self.texts[index].round).contains(number)))
         });
         // A restored writer can lack a text that it had to resend.
         (keys.is_empty() && self.restore_rounds.contains_key(&self.texts[index].writer))

@@ -1784,3 +1784,45 @@ fn member_that_has_left_is_told_only_of_a_text_that_follows_its_repeated_invitat
         assert_eq!(member.poll_loss(), round > 5, "L840: round {round}");
     }
 }
+
+fn get_addition_time(owner: &mut Group, id: ClientId) -> u64 {
+    take_snapshot(owner, id).recipient_state.addition_unix_millis
+}
+
+/// Client 2 has left, and the restored owner lacks no change that concerns client 3. The user adds both in rounds 5 and 10.
+#[test]
+fn membership_dates_from_the_first_of_two_waiting_requests() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(79));
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(MEMBER), 3);
+    restored.handle_restore();
+    let requests = [OTHER, NEWCOMER].map(|id| Change::Add { id, is_writer: true });
+    [5, 10].into_iter().for_each(|round| restored.request_changes(&requests, round * 60_000).unwrap());
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    restored.handle_reply(OTHER, (2, 0), Reply::Left);
+    apply_reading(&mut restored, 30);
+    assert_eq!([OTHER, NEWCOMER].map(|id| get_addition_time(&mut restored, id)), [5 * 60_000; 2], "L840");
+}
+
+#[test]
+fn return_does_not_date_from_an_invitation_that_a_backup_has_repeated() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(80));
+    apply_change(&mut owner, Change::Add { id: OTHER, is_writer: true }, 5);
+    deliver_snapshots(&mut owner);
+    owner.handle_restore();
+    owner.handle_reply(OTHER, (2, 20), Reply::Returned);
+    apply_reading(&mut owner, 30);
+    assert_eq!((owner.members[2].first_epoch, get_addition_time(&mut owner, OTHER)), (30, 0), "L840");
+}
+
+#[test]
+#[should_panic(expected = "L531")]
+fn restored_owner_repeats_a_change_to_read_only_of_release_0_4_0() {
+    let (mut owner, mut members) = confirm_outdated_list(&[Change::Add { id: OTHER, is_writer: false }]);
+    owner.ownership.as_mut().unwrap().first_tagged_epoch = 10;
+    for member in &mut members {
+        member.member_lists[0].tag = [0; 16];
+        deliver_reply(member, &mut owner);
+    }
+    assert!(!owner.list_members()[2].is_writer || !owner.list_confirmation_causes().is_empty(), "L531");
+}
