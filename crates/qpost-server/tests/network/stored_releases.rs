@@ -203,3 +203,4 @@ define_release_tests!(v0_1_0, "0.1.0");
 define_release_tests!(v0_2_0, "0.2.0");
 define_release_tests!(v0_3_0, "0.3.0");
 define_release_tests!(v0_4_0, "0.4.0");
+define_release_tests!(v0_5_0, "0.5.0");

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::support::{KillOnDrop, create_command, list_strings, query_json, run_qpost, run_successfully, wait_until};
 
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
 pub fn copy_stored_directories(release: &str) -> TempDir {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release).join(".");
@@ -34,14 +34,23 @@ fn assert_stored_client(release: &str) {
     let inbox = query_client("inbox");
     assert_eq!(list_strings(&inbox, "from"), ["client0"]);
     assert_eq!(list_strings(&inbox, "text"), [format!("Stored by release {release}: ✓")]);
-    // The client of 0.4.0 ran until it had a receipt.
-    let first_state = if release == "0.4.0" { "read" } else { "delivered" };
+    // From 0.4.0 on, the client ran until it had a receipt.
+    let first_state = if matches!(release, "0.4.0" | "0.5.0") { "read" } else { "delivered" };
     assert_eq!(list_strings(&query_client("outbox"), "state"), [first_state, "queued"]);
 }
 
 #[test]
 fn client_of_0_4_0_has_its_group_file_and_lifetime() {
-    let directory = copy_stored_directories("0.4.0");
+    assert_stored_owner("0.4.0");
+}
+
+#[test]
+fn client_of_0_5_0_has_its_group_file_and_lifetime() {
+    assert_stored_owner("0.5.0");
+}
+
+fn assert_stored_owner(release: &str) {
+    let directory = copy_stored_directories(release);
     let run_client = |command: &str| run_qpost(directory.path(), &format!("{command} --dir owner"));
     let inbox = query_json(directory.path(), "inbox --dir owner");
     assert_eq!(list_strings(&inbox, "text"), ["to the group", "caption"]);
@@ -55,30 +64,41 @@ fn client_of_0_4_0_has_its_group_file_and_lifetime() {
 /// No earlier release had files or timers.
 #[test]
 fn store_and_backup_of_0_4_0_have_their_timers_file_and_draft() {
-    let directory = copy_stored_directories("0.4.0");
+    assert_stored_timers("0.4.0", ClientId(1), [4_944_546_909_660, 1_799_586_967_660, 4_944_546_895_451]);
+}
+
+#[test]
+fn store_and_backup_of_0_5_0_have_their_timers_file_and_draft() {
+    assert_stored_timers("0.5.0", ClientId(0), [4_944_560_292_718, 1_799_600_344_719, 4_944_560_295_606]);
+}
+
+/// The expiry times are in Unix milliseconds.
+fn assert_stored_timers(release: &str, peer: ClientId, [received_expiry, due_expiry, sent_expiry]: [u64; 3]) {
+    let directory = copy_stored_directories(release);
     let root = directory.path();
     run_qpost(root, "client restore --dir restored timers.backup");
-    let is_due = qpost_runtime::Clock::from_system().get_unix_millis() > 1_799_586_967_660;
+    let is_due = qpost_runtime::Clock::from_system().get_unix_millis() > due_expiry;
     for name in ["timers", "restored"] {
-        assert!(run_qpost(root, &format!("disappear client1 --dir {name}")).contains("40 seconds"));
+        assert!(run_qpost(root, &format!("disappear client{} --dir {name}", peer.0)).contains("40 seconds"));
         let client = qpost_daemon::LocalClient::new(&root.join(name));
-        let inbox = client.filter_inbox(InboxFilter { is_peek: true, ..InboxFilter::default() }).unwrap();
-        let timers = inbox.iter().map(|message| (&*message.text, message.timer.unwrap().expiry_unix_millis));
-        let mut expected = vec![
-            ("running at its recipient", Some(4_944_546_909_660)),
-            ("due", Some(1_799_586_967_660)),
-            ("unseen", None),
-        ];
+        let inbox =
+            client.filter_inbox(InboxFilter { is_peek: true, ..InboxFilter::default() }).expect("the store opens");
+        let timers = inbox.iter().map(|message| (&*message.text, message.timer.expect("a timer").expiry_unix_millis));
+        let mut expected =
+            vec![("running at its recipient", Some(received_expiry)), ("due", Some(due_expiry)), ("unseen", None)];
         expected.retain(|&(text, _)| text != "due" || !is_due);
         assert_eq!(Vec::from_iter(timers), expected, "{name}");
-        assert_eq!(client.list_outbox().unwrap()[1].timer.unwrap().expiry_unix_millis, Some(4_944_546_895_451));
+        assert_eq!(
+            client.list_outbox().expect("the store opens")[1].timer.expect("a timer").expiry_unix_millis,
+            Some(sent_expiry)
+        );
         assert!(run_qpost(root, &format!("search sender --dir {name}")).contains("running at its sender"));
-        let file_id = inbox[0].file.as_ref().unwrap().id;
+        let file_id = inbox[0].file.as_ref().expect("a file").id;
         assert_eq!(run_qpost(root, &format!("file save {file_id} - --dir {name}")), "file content");
-        let environment = qpost_daemon::open_environment(&root.join(name)).unwrap();
-        let client = Client::open(environment, Arc::new(())).unwrap();
-        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        assert_eq!(runtime.block_on(client.get_draft(ClientId(1))).unwrap(), "draft");
+        let environment = qpost_daemon::open_environment(&root.join(name)).expect("the store opens");
+        let client = Client::open(environment, Arc::new(())).expect("the store opens");
+        let runtime = tokio::runtime::Builder::new_current_thread().build().expect("a runtime");
+        assert_eq!(runtime.block_on(client.get_draft(peer)).expect("the store opens"), "draft");
     }
 }
 

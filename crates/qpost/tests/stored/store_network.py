@@ -53,11 +53,16 @@ class Network:
     def list_outbox_states(self, client: int) -> list[str]:
         return [message["state"] for message in json.loads(self.run_qpost(f"outbox --dir clients/client{client} --json"))]
 
-    def delete_conversation(self, client: int, peer: int) -> None:
+    def call_api(self, client: int, method: str, route: str, body: object = None) -> Any:
         api = json.loads((self.root / f"clients/client{client}/api.json").read_text())
-        url, headers = f"http://{api['address']}/v1/conversations/{peer}", {"Authorization": f"Bearer {api['token']}"}
+        headers = {"Authorization": f"Bearer {api['token']}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        opener.open(urllib.request.Request(url, headers=headers, method="DELETE")).close()
+        with opener.open(urllib.request.Request(f"http://{api['address']}/v1/{route}", data, headers, method=method)) as response:
+            return json.loads(response.read() or "null")
+
+    def delete_conversation(self, client: int, peer: int) -> None:
+        self.call_api(client, "DELETE", f"conversations/{peer}")
 
     def stop_client(self, client: int) -> None:
         self.run_qpost(f"localnet stop --dir . --client client{client}")
