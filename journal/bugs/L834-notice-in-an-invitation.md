@@ -12,3 +12,5 @@ The model keeps its groups in memory.
 The finder's script passes.
 
 **Cost.** One stored byte.
+
+**Review.** Another model read the change, and found no fault.

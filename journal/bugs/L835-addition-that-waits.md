@@ -11,3 +11,5 @@
 The finder's script passes.
 
 **Cost.** One cell of each writer that has written during the wait. A clock that is wrong by some time can cause a needless notice for the texts of that time.
+
+**Review.** Another model read the change, and found no fault.

@@ -17,3 +17,5 @@ so it missed texts without a notice, and went on using a key that a removed memb
 The finder's script passes.
 
 **Cost.** Such a request applies only in part.
+
+**Review.** Another model read the change, and found no fault.

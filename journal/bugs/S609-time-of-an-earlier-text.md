@@ -24,3 +24,4 @@ A reviewing model found that the first version waited neither for a resend nor, 
 `newcomer_learns_no_time_from_the_floor_after_a_deleted_text` and `second_newcomer_learns_no_time_of_a_text_between_both_additions` are expected to fail.
 
 **Cost.** None in bytes. The first text of a restored writer after an addition can wait for the second readings of the earlier lines.
+If only the timeout or the user ends that wait, it reports one missing text although its predecessor may have been shown.

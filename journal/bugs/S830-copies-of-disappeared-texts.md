@@ -13,3 +13,5 @@ the owner's state, or a backup of that, would together yield it in the other, ag
 `rejected_text_of_several_cells_returns_whole_after_it_has_disappeared` and `writer_is_told_of_a_rejected_text_that_has_disappeared_and_whose_cell_has_expired` are new. The other tests of L607 keep their timing.
 
 **Cost.** A rejected text that has disappeared returns a few rounds later, and only within the retention. A snapshot has 53 fewer bytes, and a disappearance no longer rewrites the stored groups.
+
+**Review.** Another model agreed with the argument, and found no dependence on mail. A test on processes then found [W841](W841-refetched-texts-leave-a-gap.md).

@@ -87,6 +87,17 @@ first membership, and gave the notice of loss, as a newcomer does. The narrowed 
 
 `add_member` reads the owner's queue to tell a change of role from an invitation, so the model cannot see a fault of that queue. Directed tests cover it. What only an earlier copy of the owner has read counts as unread, since its restore erases that.
 
+| seeds | commit | result |
+|---|---|---|
+| 410000 to 419999 | b0d6332b | 414153 showed the owner's part of [L826](L826-failing-seeds.md). 411516 and 419831 sent no text. |
+| 420000 to 429999 | 815a90c0 | 421553 sent no text. |
+| 400000 to 409999, again | b5b00807 | All pass. |
+| 430000 to 439999, at their first run | b5b00807 | All pass. |
+
+A seed without a text fails the model's own assertion, and ended its batch of 50. The first two ranges are thus incomplete. So was a run of 400000 to 409999 on 815a90c0, in which the model itself panicked once.
+
+On 815a90c0, removing each rule of the groups' design failed a seed: `LimitAudience` (0), `WithholdEarlierKeys` (12), `BindDepartureToEpoch` (16) with `ReopenRemovalAfterRollback` (930), and `ReportLoss` (67).
+
 ## Other tests
 
 | change | verdict |
