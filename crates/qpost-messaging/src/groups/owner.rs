@@ -87,7 +87,7 @@ pub(super) enum QueuedChange {
 pub(super) struct Invitation {
     /// The time of the request that has started the membership, or 0 if that is unknown.
     unix_millis: u64,
-    /// The time of the latest request that no earlier one was waiting for, or 0 if only a backup has one. It starts a membership if
+    /// The time of the latest request that no earlier one was waiting for, or 0 if a backup has already sent that. It starts a membership if
     /// the owner then learns of a departure or a removal.
     request_unix_millis: u64,
     /// The round in which the latest further request was first sent, or [`Round::MAX`] until then.
@@ -211,11 +211,13 @@ impl Ownership {
 
     /// The latest reading of the backup was in `reading_round`.
     pub fn handle_restore(&mut self, reading_round: Round) {
+        for invitation in self.invitations.values_mut().filter(|invitation| invitation.round != Round::MAX) {
+            invitation.request_unix_millis = 0;
+        }
         // The original can have sent such an invitation, and removed that member since.
         for invitation in self.invitations.values_mut().filter(|invitation| invitation.round == Round::MAX) {
             invitation.round = reading_round + 1;
         }
-        self.invitations.values_mut().for_each(|invitation| invitation.request_unix_millis = 0);
         self.restored_change_count = Some(self.changes.len()).filter(|_| is_rule_enabled!(AwaitOwnSnapshots));
         (self.has_unread_snapshot, self.is_sending_last_texts, self.reply_wait) = (true, false, ReplyWait::default());
     }

@@ -1826,3 +1826,13 @@ fn restored_owner_repeats_a_change_to_read_only_of_release_0_4_0() {
     }
     assert!(!owner.list_members()[2].is_writer || !owner.list_confirmation_causes().is_empty(), "L531");
 }
+
+#[test]
+fn return_dates_from_an_invitation_that_a_backup_has_yet_to_repeat() {
+    let (mut owner, _) = create_lagging_member(&mut Rng::seed_from_u64(81));
+    owner.request_changes(&[Change::Add { id: OTHER, is_writer: true }], 5 * 60_000).unwrap();
+    owner.handle_restore();
+    owner.handle_reply(OTHER, (2, 0), Reply::Left);
+    apply_reading(&mut owner, 30);
+    assert_eq!(get_addition_time(&mut owner, OTHER), 5 * 60_000, "L840");
+}
