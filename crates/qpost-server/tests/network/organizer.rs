@@ -547,6 +547,32 @@ fn second_attempt_restarts_a_split_network_whose_parts_both_commit() {
 }
 
 #[test]
+#[should_panic(expected = "W896")]
+fn monitor_with_the_members_file_of_a_fenced_part_follows_the_restart() {
+    let mut cluster = split_network(22);
+    let hosts = Vec::from_iter(cluster.servers.iter().map(|server| server.host));
+    cluster.simulation.partition_hosts(&hosts[..5], &hosts[5..]);
+    (0..5).for_each(|server| cluster.restart_server(server));
+    cluster.wait_until_serving(0, 10);
+    let (directory, credential) =
+        (tempfile::tempdir().unwrap(), cluster.network.organizer.authorize_monitor(Duration::MAX));
+    let query_verdict = |cluster: &mut Cluster| {
+        query_health(cluster, credential.clone(), Some(directory.path().join("members.txt"))).unwrap().is_delivering
+    };
+    cluster.run_rounds(3);
+    query_verdict(&mut cluster);
+    let is_restarted = (0..3).any(|_| {
+        cluster.run_rounds(3);
+        let (order, _) = sign_restart(&mut cluster, Some(2)).unwrap();
+        cluster.run_rounds(4);
+        cluster.submit_order(order).is_ok()
+    });
+    cluster.run_rounds(8);
+    assert!(is_restarted && cluster.get_status(5).last_committed_round > cluster.get_status(0).last_committed_round);
+    assert_eq!(query_verdict(&mut cluster), Some(true), "W896: the monitor describes the fenced servers");
+}
+
+#[test]
 fn servers_that_wait_for_a_joint_join_erase_their_keys_and_are_not_admitted_after_they_have_stopped() {
     let mut cluster = restart_without_second_servers(ParameterChanges { epoch_rounds: Some(5), ..Default::default() });
     let names = cluster.list_files(10, "epoch-keys/");
