@@ -49,6 +49,22 @@ The commands are those above, with development builds at optimization level 2. A
 
 Only the clients' bytes have ranges that do not overlap. A network of this size has neither sweeps of a full dropbox nor partitions, whose [calculated costs](bugs/l14-bursts-expire.md) are much larger.
 
+## From 0.4.0 (db64b1d3) to a776756c
+
+The commands and the build profile are those of the previous table. All six runs read all 103 messages, and passed the checker.
+
+| median (range) | before | after |
+|---|---|---|
+| Median server, MB per round | 9.01 (9.01 to 9.16) | 9.04 (9.01 to 9.16) |
+| Busiest server, MB per round | 9.64 (9.61 to 9.68) | 9.64 (9.61 to 9.67) |
+| Busiest client, bytes per round | 62,200 in all | 62,217 in all |
+| Median server CPU per round, s | 0.264 (0.244 to 0.266) | 0.263 (0.250 to 0.263) |
+| Peak RSS, MB | 49.6 (49.5 to 50.3) | 51.1 (50.6 to 51.4) |
+| Deadline to commit, p50, s | 0.374 (0.361 to 0.375) | 0.377 (0.369 to 0.378) |
+| Rounds of the slowest message | 11 in all | 11 (11 to 13) |
+
+Only the clients' bytes and the peak RSS, which is 3% higher, have ranges that do not overlap.
+
 ## Whole rows
 
 30 servers have no whole rows, so these figures lack the cost of H437. One run of each build had `--servers 80` and `--round-seconds 4`, but **the pair does not measure that cost**.
