@@ -104,7 +104,8 @@ fn healthy_network_answers_whole_rows_and_half_ones_after_the_crash_of_a_fifth()
 fn colluders_that_fail_every_attempt_with_whole_rows_cause_ever_fewer_retries_and_no_unanswered_round() {
     let (mut cluster, widths) = start_network(|_| Withholder(&["poll_endorsement", "poll return"]));
     cluster.run_rounds(24);
-    assert_eq!(list_rounds(&widths, FetchWidth::Whole), [2, 5, 10, 19], "widths is {widths:?}");
+    // The backoffs have 2, 4 and 8 rounds. The polls of round 10 have scheduled half rows, so the third failure is in round 11.
+    assert_eq!(list_rounds(&widths, FetchWidth::Whole), [2, 5, 11, 20], "widths is {widths:?}");
     assert_eq!((list_rounds(&widths, FetchWidth::Narrow), list_unanswered_rounds(&cluster, 2..25)), (vec![], vec![]));
     assert!(widths.lock().values().all(|widths| widths.len() <= 2), "widths is {widths:?}");
     cluster.assert_all_read(0);
