@@ -13,4 +13,6 @@
 **Tests.** `lifetime_of_a_backup_reaches_no_text_from_before_the_restore` and `lifetime_of_a_restored_owner_reaches_no_group_text_from_before_the_restore` failed without the fix.
 The text of `cancelled_change_that_the_original_can_have_sent_reaches_a_text_of_the_contact` had required this loss, and now follows that round.
 
+**Review.** Another model found no serious fault. It noted that fewer texts disappear at restored recipients, which the known issues state.
+
 **Cost.** It widens [S852](S852-text-at-a-restored-setter.md) to the lifetimes that the backup has, and to a moved directory. The client cannot tell whether those have ended, and keeps the text.
