@@ -247,6 +247,11 @@ impl Ownership {
         for (&id, invitation) in &mut self.invitations {
             let is_listed = members.iter().any(|member| member.id == id);
             invitation.unix_millis = if is_listed { 0 } else { invitation.request_unix_millis };
+            let is_request =
+                |change: &_| matches!(*change, QueuedChange::Request(Change::Add { id: other, .. }) if other == id);
+            if is_listed && self.changes.iter().any(is_request) {
+                invitation.round = Round::MAX;
+            }
         }
         self.deliveries.extend(members.iter().map(|member| (member.id, Delivery::REPEATED)));
     }

@@ -1836,3 +1836,35 @@ fn return_dates_from_an_invitation_that_a_backup_has_yet_to_repeat() {
     apply_reading(&mut owner, 30);
     assert_eq!(get_addition_time(&mut owner, OTHER), 5 * 60_000, "L840");
 }
+
+/// The original has added client 3, which has left since. The user adds it before the restored owner has read that.
+#[test]
+fn restored_owner_invites_a_departed_member_that_its_backup_lacks() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(82));
+    let (mut restored, request) = (original.clone(), Change::Add { id: NEWCOMER, is_writer: true });
+    apply_change(&mut original, request, 3);
+    restored.handle_restore();
+    restored.request_changes(&[request], 9 * 60_000).unwrap();
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    restored.handle_reply(NEWCOMER, (3, 0), Reply::Left);
+    apply_reading(&mut restored, 30);
+    assert_eq!(restored.members.get(3).map(|member| (member.id, member.first_epoch)), Some((NEWCOMER, 30)), "W913");
+    assert_eq!(get_addition_time(&mut restored, NEWCOMER), 9 * 60_000);
+}
+
+/// The original has removed client 2 and added it again. The user removes it, and moves the client before it has run.
+#[test]
+#[should_panic(expected = "S914")]
+fn removal_by_a_restored_owner_outlasts_a_second_restore() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(83));
+    let mut restored = original.clone();
+    apply_change(&mut original, Change::Remove(OTHER), 3);
+    deliver_snapshots(&mut original);
+    apply_change(&mut original, Change::Add { id: OTHER, is_writer: true }, 4);
+    restored.handle_restore();
+    restored.request_changes(&[Change::Remove(OTHER)], 9 * 60_000).unwrap();
+    restored.handle_restore();
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 40);
+    assert_eq!(restored.newest_epoch, 4);
+    assert!(restored.list_members().iter().all(|member| member.id != OTHER), "S914");
+}
