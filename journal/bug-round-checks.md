@@ -22,3 +22,18 @@ All 1,605 messages were read, and the checker passed. It counted 103 rounds as u
 | `client_stranded_after_full_server_turnover` | It shows the limit of [H436](bugs/H436-missing-rendezvous-names.md). |
 
 The same commit kept every promise in 252 new seeds of `qpost-lab simulate`, from 3,000,000 on.
+
+## Successors of four scripts
+
+Each passed on 8e448e82. None was run on the release that had its bug, or checked by a second model.
+
+| script | change |
+|---|---|
+| `deleted_texts_stay_readable_after_crash`, `saved_message_lost_after_sender_restored_from_plain_copy` | The copied client gets `--no-proxy`. |
+| `reissued_invitation_stays_valid` | It submits the order that `reissue` has written. |
+| `link_keys_never_erased_after_crash` | It waits for a commit at server 1, since server 0 can now reach its planted kill earlier. |
+
+## The ignored tests
+
+The 17 ignored tests of correctness in the lab and the servers ran on 757ba985, on a busy machine. 13 passed, and three had stale expectations, which are
+corrected ([T872](bugs/T872-rounds-without-merged-selectors.md), [T873](bugs/T873-stale-slow-tests.md)). `mailbox_that_overflowed_before_the_ordinary_window_is_read_in_order` was stopped after 80 minutes.

@@ -134,3 +134,15 @@ A model settled these.
 | With `--lineage` of a minority, all 51 rows were discarded. | Real: [L773](bugs/L773-returning-founders-raise-the-threshold.md). |
 | `reading_spare_count` included newcomers whose repair the monitor had not queried. | Real: [W772](bugs/W772-members-without-a-key.md). |
 | A client with 12 mailboxes that refused a restart's threshold reported an exceeded quota. | Not reproduced with rounds of 10 s (`client_with_12_mailboxes_names_the_threshold_that_it_refuses_in_every_round`). |
+
+## Leads after 0.5.0
+
+Models that tested or reviewed the last fixes had no time for these. They come from reading the code, unless a run is mentioned.
+
+- `inbox --follow -n` on a full disk can still skip a hidden message, and each start of a client widens the range of expired cells again.
+- After a confirmed wipe of a suspended client, the page still showed mail 5 s later (seen in a run).
+- A group's restored owner may erase texts by a lifetime of its backup, as in [L859](bugs/L859-ended-lifetime-of-a-backup.md).
+- Seeds 411516, 419831 and 421553 of the groups' model fail its assertion that a run sends something, and violate no invariant.
+- A refused restart that 2 of 11 servers had accepted paused the rounds for over 40 s (seen in a run).
+- A survey can omit a former member that answers under both its host name and a rendezvous address.
+- Behind a proxy, a client needed 26 rounds to find the network through a name with stale hosts (one run).

@@ -117,11 +117,12 @@ fn assert_stored_server(release: &str) {
         status.is_object()
     });
     assert_eq!(status["last_committed_round"], 3);
-    assert_eq!(status["is_key_holder"], true);
+    // The epoch key of 0.5.0 is encrypted, and needs other servers. The stored networks test its recovery.
+    assert_eq!(status["is_key_holder"], release != "0.5.0");
     // The checkpoint cuts the 4 rows of 16 cells of 0.1.0 into rows of 12.
     let row_count = match release {
         "0.1.0" => 6,
-        "0.4.0" => 8,
+        "0.4.0" | "0.5.0" => 8,
         _ => 4,
     };
     assert_eq!((&status["retained_row_count"], &status["missing_row_count"]), (&row_count.into(), &0.into()));
