@@ -146,3 +146,4 @@ Models that tested or reviewed the last fixes had no time for these. They come f
 - A refused restart that 2 of 11 servers had accepted paused the rounds for over 40 s (seen in a run).
 - A survey can omit a former member that answers under both its host name and a rendezvous address.
 - Behind a proxy, a client needed 26 rounds to find the network through a name with stale hosts (one run).
+- If a backup has two queued additions of one client, a restored owner may date a later one by the first, so that client learns the time of a text from between its memberships.
