@@ -147,3 +147,5 @@ Models that tested or reviewed the last fixes had no time for these. They come f
 - A survey can omit a former member that answers under both its host name and a rendezvous address.
 - Behind a proxy, a client needed 26 rounds to find the network through a name with stale hosts (one run).
 - If a backup has two queued additions of one client, a restored owner may date a later one by the first, so that client learns the time of a text from between its memberships.
+- With 14 servers, an immediate replacement gave 15 members and t = 3, so a crash of 4 a round later stalled the rounds (one run).
+- The recovery of encrypted epoch keys has not run on slow links, or on more than 20 real servers.

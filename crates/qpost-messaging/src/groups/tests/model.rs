@@ -1030,6 +1030,24 @@ fn seed_with_an_exclusion_that_only_one_member_knows_violates_no_invariant() {
     check_seeds([376253].into_iter(), 0.0);
 }
 
+#[test]
+#[should_panic(expected = "L915")]
+fn unexamined_seed_loses_no_text() {
+    assert!(!list_violations(509696, None).contains(&Invariant::NoLoss), "L915");
+}
+
+#[test]
+#[should_panic(expected = "L915")]
+fn unexamined_seed_reports_no_false_gap() {
+    assert!(!list_violations(503399, None).contains(&Invariant::NoFalseGap), "L915");
+}
+
+#[test]
+#[should_panic(expected = "L915")]
+fn unexamined_seed_removes_no_member_wrongly() {
+    assert!(!list_violations(501025, None).contains(&Invariant::NoFalseRemoval), "L915");
+}
+
 fn read_seeds(default_range: &str) -> Range<u64> {
     let range = std::env::var("GROUP_MODEL_SEEDS").unwrap_or_else(|_| default_range.to_owned());
     let (start, end) = range.split_once("..").expect("GROUP_MODEL_SEEDS has the form START..END");

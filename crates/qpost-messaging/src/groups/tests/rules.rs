@@ -1868,3 +1868,31 @@ fn removal_by_a_restored_owner_outlasts_a_second_restore() {
     assert_eq!(restored.newest_epoch, 4);
     assert!(restored.list_members().iter().all(|member| member.id != OTHER), "S914");
 }
+
+/// The backup has a change of role, a text and an addition. The original has started only the epoch of the first.
+#[test]
+#[should_panic(expected = "W916")]
+fn restored_owner_keeps_an_addition_that_its_original_has_not_reached() {
+    let (mut original, _) = create_lagging_member(&mut Rng::seed_from_u64(84));
+    original.request_changes(&[Change::Add { id: OTHER, is_writer: false }], 0).unwrap();
+    assert!(original.ownership.as_mut().unwrap().record_text(MessageId(1)));
+    original.request_changes(&[Change::Add { id: NEWCOMER, is_writer: true }], 0).unwrap();
+    let mut restored = original.clone();
+    apply_reading(&mut original, 3);
+    assert_eq!((original.members.len(), original.list_members().len()), (3, 4));
+    restored.handle_restore();
+    restored.handle_snapshot(take_snapshot(&mut original, ClientId(0)), 30);
+    assert_eq!(restored.list_members().len(), 4, "W916");
+}
+
+/// Client 2 has left. The original has invited it again before reading that, and it has accepted.
+#[test]
+#[should_panic(expected = "W917")]
+fn restored_owner_keeps_a_member_that_has_accepted_a_repeated_invitation() {
+    let (mut restored, _) = create_lagging_member(&mut Rng::seed_from_u64(85));
+    deliver_snapshots(&mut restored);
+    restored.handle_restore();
+    restored.handle_reply(OTHER, (2, 0), Reply::Left);
+    restored.handle_reply(OTHER, (2, 20), Reply::Returned);
+    assert!(restored.list_members().iter().any(|member| member.id == OTHER), "W917");
+}
