@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::Digest;
 
 /// The version of all wire messages. Peers compare it in the handshake.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 
 /// The start of each token.
 pub const TOKEN_PREFIX: &str = "qpost-";

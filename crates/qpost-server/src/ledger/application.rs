@@ -148,7 +148,9 @@ impl Application for LedgerApplication {
         // The varint of the transaction count grows by at most one byte.
         let mut block_bytes = encode(&block).len() + 1;
         if let Ok(mut next_state) = state.start_block(&block) {
-            let candidates = std::iter::once(PooledTransaction::ACTIVATION).chain(proposals.iter_transactions());
+            let due_rules = std::iter::successors(state.rules.find_next(), |rules| rules.find_next());
+            let activations = due_rules.map(|_| PooledTransaction::ACTIVATION);
+            let candidates = activations.chain(proposals.iter_transactions());
             for pooled @ PooledTransaction { transaction, .. } in candidates {
                 let transaction_bytes = encode(transaction).len();
                 let has_room = block.transactions.len() < MAX_BLOCK_TRANSACTIONS

@@ -64,7 +64,7 @@ pub enum Transaction {
     RecordSlot(Box<(ServerAdmission, Delegation)>),
     /// Raises the limits of a restart's parameters to those of an earlier order for parameters that the restart lacked.
     RecoverParameters(Box<Signed<Order>>),
-    /// Passes from the [rules](super::state::Rules) of protocol version 4 to those of version 5. Any proposer adds it.
+    /// Passes to the [rules](super::state::Rules) of the next protocol version. Any proposer adds one for each version that is due.
     ActivateRules,
     /// Adds servers whose operators stay within the threshold only because they raise it together.
     JoinServers(Vec<JoinRequest>),

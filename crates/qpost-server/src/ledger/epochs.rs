@@ -26,7 +26,7 @@ impl Rules {
     fn get_input_lanes(self, holder_count: usize, threshold: usize) -> usize {
         match self {
             Self::V4 => get_v4_input_lanes(holder_count, threshold),
-            Self::V5 => get_input_lanes(holder_count, threshold),
+            _ => get_input_lanes(holder_count, threshold),
         }
     }
 }

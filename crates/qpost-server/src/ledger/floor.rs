@@ -209,7 +209,7 @@ impl LedgerState {
         // A new server may be the replacement of one that has not taken part since, so the two together only sustain a peak.
         let proven_count = match self.rules {
             Rules::V4 => member_count,
-            Rules::V5 => (0..DEPARTURE_COMMITS).map(|age| self.count_servers_since(age)).fold(0, usize::max),
+            _ => (0..DEPARTURE_COMMITS).map(|age| self.count_servers_since(age)).fold(0, usize::max),
         };
         let peak = &mut self.member_peak;
         let count = proven_count.max(peak.get_max_count().min(recent_count));

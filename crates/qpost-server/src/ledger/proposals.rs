@@ -74,7 +74,7 @@ pub struct PooledTransaction {
 }
 
 impl PooledTransaction {
-    /// The first candidate for every block, which is valid once per ledger.
+    /// The first candidate for every block, which is valid once per protocol version.
     pub const ACTIVATION: &Self = &Self { transaction: Transaction::ActivateRules, signer_key: None };
 
     pub fn is_valid(&self, state: &LedgerState, round: Round) -> bool {

@@ -47,6 +47,21 @@ pub enum Rules {
     #[default]
     V4,
     V5,
+    V6,
+}
+
+impl Rules {
+    /// The rules of this release.
+    pub const LATEST: Self = Self::V6;
+
+    /// Returns the rules of the next protocol version, or `None` for the latest ones.
+    pub fn find_next(self) -> Option<Self> {
+        match self {
+            Self::V4 => Some(Self::V5),
+            Self::V5 => Some(Self::V6),
+            Self::V6 => None,
+        }
+    }
 }
 
 /// The state after a block. It is a deterministic function of the genesis and the blocks.
@@ -174,6 +189,7 @@ impl LedgerState {
         let domain = match self.rules {
             Rules::V4 => "ledger state 4",
             Rules::V5 => "ledger state 5",
+            Rules::V6 => "ledger state 6",
         };
         hash_value(domain, &(self, self.directory.get_digest()))
     }

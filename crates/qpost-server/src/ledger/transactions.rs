@@ -144,7 +144,7 @@ impl LedgerState {
             Transaction::ApplyCertifiedOrder(certificate) => self.check_order_certificate(certificate),
             Transaction::RecordSlot(slot) => self.check_slot_record(&slot.0, &slot.1, round),
             Transaction::RecoverParameters(order) => self.check_parameter_recovery(&order.value),
-            Transaction::ActivateRules => require_condition(self.rules < Rules::V5, Refusal::Rejected),
+            Transaction::ActivateRules => require_condition(self.rules < Rules::LATEST, Refusal::Rejected),
             Transaction::JoinServers(requests) => self.check_joint_joins(requests, round),
         }
     }
@@ -377,7 +377,7 @@ impl LedgerState {
             Transaction::ApplyCertifiedOrder(certificate) => self.apply_order(&certificate.order),
             Transaction::RecordSlot(slot) => self.record_slot(&slot.0, &slot.1),
             Transaction::RecoverParameters(order) => self.recover_parameters(order),
-            Transaction::ActivateRules => self.rules = Rules::V5,
+            Transaction::ActivateRules => self.rules = self.rules.find_next().unwrap_or(Rules::LATEST),
             Transaction::JoinServers(requests) => {
                 requests.iter().for_each(|request| self.apply_transaction(&request.build_transaction()))
             }
@@ -401,7 +401,7 @@ impl LedgerState {
         let stored_count = match self.rules {
             Rules::V4 => 0,
             // A term ends at the first row of the next.
-            Rules::V5 => 1 + self.announcers.iter().filter(|term| term.first_row > self.rows.start).count(),
+            _ => 1 + self.announcers.iter().filter(|term| term.first_row > self.rows.start).count(),
         };
         stored_count.clamp(MIN_ANNOUNCER_TERMS - 1, MAX_ANNOUNCER_TERMS - 1)
     }

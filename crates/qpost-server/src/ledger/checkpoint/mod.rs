@@ -38,6 +38,7 @@ enum EncodedState {
     V3(Box<StoredState>),
     V4(Arc<LedgerState>, Arc<Directory>),
     V5(Arc<LedgerState>, Arc<Directory>),
+    V6(Arc<LedgerState>, Arc<Directory>),
 }
 
 impl From<ReplicatedState> for EncodedState {
@@ -47,6 +48,7 @@ impl From<ReplicatedState> for EncodedState {
             ReplicatedState::Current(state) => match state.rules {
                 Rules::V4 => Self::V4(state.clone(), state.directory.clone()),
                 Rules::V5 => Self::V5(state.clone(), state.directory.clone()),
+                Rules::V6 => Self::V6(state.clone(), state.directory.clone()),
             },
         }
     }
@@ -58,6 +60,7 @@ impl From<EncodedState> for ReplicatedState {
             EncodedState::V3(state) => return V3State::from(*state).into(),
             EncodedState::V4(state, directory) => (Rules::V4, state, directory),
             EncodedState::V5(state, directory) => (Rules::V5, state, directory),
+            EncodedState::V6(state, directory) => (Rules::V6, state, directory),
         };
         let mut state = LedgerState { rules, directory, ..Arc::unwrap_or_clone(state) };
         state.rebuild_revocation_index();

@@ -1,4 +1,4 @@
-//! The passage to the rules of protocol version 5, and the rules that differ.
+//! The passage to the rules of later protocol versions, and the rules that differ.
 
 use qpost_consensus::Application;
 use qpost_protocol::announcers::Announcers;
@@ -14,7 +14,7 @@ use crate::ledger::{LedgerApplication, LedgerView};
 fn first_proposed_block_activates_the_rules_and_snapshots_keep_them() {
     let genesis = LedgerState::from_genesis(get_network(), &create_genesis(10, create_parameters(10)));
     let mut replica = Replica::from_state(genesis.into());
-    for expected in [vec![Transaction::ActivateRules], Vec::new()] {
+    for expected in [vec![Transaction::ActivateRules; 2], Vec::new()] {
         let (chain_store, view) = (replica.chain_store.clone(), replica.view.clone());
         let block: Block =
             decode(&LedgerApplication::new(Clock::from_system(), chain_store, view).build_block()).unwrap();
@@ -24,9 +24,11 @@ fn first_proposed_block_activates_the_rules_and_snapshots_keep_them() {
     replica.certify_statements();
     let mut state =
         (*LedgerView::decode_own_snapshot(&replica.view.encode_snapshot(), get_network()).unwrap().state).clone();
-    assert_eq!((state.rules, state.compute_digest()), (Rules::V5, replica.view.state.compute_digest()));
+    assert_eq!((state.rules, state.compute_digest()), (Rules::V6, replica.view.state.compute_digest()));
     assert!(state.try_transaction(Transaction::ActivateRules).is_err());
-    assert_ne!(LedgerState { rules: Rules::V4, ..state.clone() }.compute_digest(), state.compute_digest());
+    for rules in [Rules::V4, Rules::V5] {
+        assert_ne!(LedgerState { rules, ..state.clone() }.compute_digest(), state.compute_digest());
+    }
 }
 
 /// Applies an order for announcers in each of `round_count` rounds, and returns the versions of the epoch's terms.

@@ -102,7 +102,7 @@ fn create_state_with_parameters(server_count: u16, parameters: Parameters) -> Le
     }
     // With the lanes of the earlier rules, the first epoch would tolerate fewer departures.
     Arc::make_mut(&mut state.epoch).input_lanes = get_input_lanes(server_count.into(), state.threshold);
-    LedgerState { rules: Rules::V5, ..state }
+    LedgerState { rules: Rules::LATEST, ..state }
 }
 
 fn create_genesis(server_count: u16, parameters: Parameters) -> Genesis {
