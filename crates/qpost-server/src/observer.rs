@@ -11,6 +11,7 @@ use {
     qpost_protocol::{
         ClientId, SubmissionId,
         code::Code,
+        epoch::Epoch,
         keys::LinkKey,
         poll::{FetchContext, FetchShare},
         reply::PollFormat,
@@ -192,9 +193,9 @@ pub trait Observer: Send + Sync {
     #[cfg(feature = "lab")]
     fn observe_response(&self, _client: ClientId, _response: &Response) {}
 
-    /// Sees this server's secret share of each cell, before the shuffle.
+    /// Sees this server's secret share of each cell before the shuffle, with the epoch that fixes its lanes.
     #[cfg(feature = "lab")]
-    fn observe_cell_share(&self, _id: SubmissionId, _share: &[Fp]) {}
+    fn observe_cell_share(&self, _epoch: &Epoch, _id: SubmissionId, _share: &[Fp]) {}
 
     /// Sees this server's secret share of each fetch.
     #[cfg(feature = "lab")]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qpost_field::Fp;
 use qpost_mpc::Layout;
 use qpost_mpc::memory::share_tensor;
-use qpost_protocol::parameters::{BODY_ELEMENTS, COMMITTEE_SIZE, get_degree};
+use qpost_protocol::parameters::{BODY_ELEMENTS, COMMITTEE_SIZE, get_degree, get_input_lanes, get_threshold};
 use qpost_protocol::{ServerId, ServerSet};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -34,9 +34,10 @@ impl CommitteeNetwork {
         let mut servers = Vec::from_iter((0..transcript.servers.len() as u16).map(ServerId));
         servers.shuffle(rng);
         let size = servers.len().min(COMMITTEE_SIZE);
+        let (layout, threshold) = (transcript.parameters.get_cell_layout(), get_threshold(size));
         Self {
             committees: servers.chunks_exact(size).map(|members| members.iter().copied().collect()).collect(),
-            sharing: CellSharing::from_holder_count(size, &transcript.parameters),
+            sharing: CellSharing { layout, threshold, lanes: get_input_lanes(size, threshold) },
             recipients: cells.iter().map(|cell| ((cell.round, cell.from), cell.to)).collect(),
         }
     }
@@ -75,7 +76,7 @@ impl CommitteeNetwork {
 
     /// Returns the view of `servers`: their shares of the cells, and the addresses that are opened to them.
     pub fn build_view(&self, prior: &Prior, servers: &BTreeSet<usize>, rng: &mut ChaCha8Rng) -> View {
-        let (mut view, mut rng) = (View::from_prior(prior, self.sharing), ChaCha20Rng::from_rng(rng));
+        let (mut view, mut rng) = (View::from_prior(prior), ChaCha20Rng::from_rng(rng));
         view.batches.iter_mut().zip(0..).for_each(|(batch, client)| *batch = client % self.committees.len());
         let is_member = |server: ServerId| servers.contains(&usize::from(server.0));
         for (&(round, sender), &recipient) in &self.recipients {
@@ -96,7 +97,7 @@ impl CommitteeNetwork {
                 shares.retain(|&member, _| is_member(member));
                 for (index, &sender) in senders.iter().enumerate() {
                     let shares = shares.iter().map(|(member, cells)| (usize::from(member.0), &cells[index][..]));
-                    view.syndromes.add_cell(round, sender, &Vec::from_iter(shares));
+                    view.syndromes.add_cell(self.sharing, round, sender, &Vec::from_iter(shares));
                 }
             }
         }

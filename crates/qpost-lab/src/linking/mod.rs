@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use qpost_client::lab::Weakness as ClientWeakness;
 use qpost_protocol::codec::{decode_record, encode_record};
-use qpost_protocol::parameters::{MIN_SERVERS, get_threshold};
+use qpost_protocol::parameters::MIN_SERVERS;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -35,7 +35,6 @@ use self::coalition::Coalition;
 pub use self::coalition::Strategy;
 use self::committee_shuffle::CommitteeNetwork;
 use self::logs::LogSummary;
-use self::reconstruction::CellSharing;
 use self::report::evaluate_view;
 pub use self::report::{AttackResult, ControlResult, LinkingReport};
 use self::scenario::{Scenario, get_send_probability};
@@ -47,7 +46,7 @@ use crate::json_lines::{read_file, write_file};
 use crate::node::instrumentation::Weakness;
 use crate::workload::Header;
 
-const TRANSCRIPT_VERSION: u8 = 2;
+const TRANSCRIPT_VERSION: u8 = 3;
 const WEAKNESSES: [Weakness; 2] = [Weakness::PairTag, Weakness::Client(ClientWeakness::WindowsByMail)];
 /// The size of a run of weakened code, on the fewest servers.
 const CONTROL_CLIENTS: usize = 180;
@@ -108,7 +107,7 @@ fn record_run(options: &LinkingOptions) -> Result<(Scenario, Transcript)> {
     let thread_count = options.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
     let run = simulate_scenario(
         &scenario,
-        simulation::RunOptions { server_count: servers, seed, thread_count, weakness: None },
+        simulation::RunOptions { server_count: servers, seed, thread_count, weakness: None, epoch_rounds: None },
     )?;
     ensure!(run.read_count > 0, "the test is inconclusive, since no message was read; add clients or rounds");
     let run = (scenario, run.transcript);
@@ -138,9 +137,10 @@ fn attack_weakened_run(weakness: Weakness, options: &LinkingOptions) -> Result<C
         seed: options.seed,
         thread_count: 1,
         weakness: Some(weakness),
+        epoch_rounds: None,
     };
     let transcript = simulate_scenario(&scenario, run_options)?.transcript;
-    let coalition = Coalition::choose_servers(&transcript, options.coalition, get_threshold(MIN_SERVERS), &mut rng);
+    let coalition = Coalition::choose_servers(&transcript, options.coalition, transcript.public.threshold, &mut rng);
     let view = View::from_transcript(&transcript, &coalition.servers, &build_prior(&scenario, true));
     let attacks = evaluate_view(&view, &scenario, &coalition.victims);
     Ok(ControlResult::from_attacks(weakness.get_name(), attacks, view.decoded_mailbox_count))
@@ -154,13 +154,13 @@ fn analyze_run(scenario: &Scenario, transcript: &Transcript, options: &LinkingOp
     let is_simulated = options.directory.is_none();
     let knows_send_times = options.known_send_times || !is_simulated;
     let prior = build_prior(scenario, knows_send_times);
-    let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
-    let coalition = Coalition::choose_servers(transcript, options.coalition, sharing.threshold, &mut rng);
+    let coalition = Coalition::choose_servers(transcript, options.coalition, transcript.public.threshold, &mut rng);
     let evaluate = |view: &View| evaluate_view(view, scenario, &coalition.victims);
     let run_control = |name, view: View| ControlResult::from_attacks(name, evaluate(&view), view.decoded_mailbox_count);
 
-    // A real run may have lost servers, so its control takes all of them.
-    let large_size = if is_simulated { sharing.threshold + sharing.lanes } else { transcript.servers.len() };
+    // A real run records no shares of cells and may have lost servers, so its control takes all of them.
+    let max_lanes = transcript.list_input_lanes().pop_last();
+    let large_size = max_lanes.map_or(transcript.servers.len(), |lanes| transcript.public.threshold + lanes);
     let large_coalition = Coalition::choose_servers(transcript, options.coalition, large_size, &mut rng);
     let mut controls =
         vec![run_control("large_coalition", View::from_transcript(transcript, &large_coalition.servers, &prior))];

@@ -10,10 +10,12 @@ use std::ops::Range;
 use qpost_field::{Fp, compute_parity_matrix, get_lane_point, get_party_point};
 use qpost_protocol::ClientId;
 use qpost_protocol::cell::build_cell;
-use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout, Parameters, get_input_lanes, get_threshold};
+use qpost_protocol::epoch::Epoch;
+use qpost_protocol::parameters::{BODY_ELEMENTS, CellLayout};
+use serde::{Deserialize, Serialize};
 
 /// The shape of a client's sharing: element e of the cell is lane `e % lanes` of row `e / lanes`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct CellSharing {
     pub layout: CellLayout,
     pub threshold: usize,
@@ -21,10 +23,9 @@ pub(super) struct CellSharing {
 }
 
 impl CellSharing {
-    /// Returns the sharing among `holder_count` key holders.
-    pub fn from_holder_count(holder_count: usize, parameters: &Parameters) -> Self {
-        let threshold = get_threshold(holder_count);
-        Self { layout: parameters.get_cell_layout(), threshold, lanes: get_input_lanes(holder_count, threshold) }
+    /// Returns the sharing of the submissions of `epoch`. Its lanes depend on the ledger's rules at its start.
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        Self { layout: epoch.parameters.value.get_cell_layout(), threshold: epoch.threshold, lanes: epoch.input_lanes }
     }
 
     /// Returns the rows that hold any element other than the body.
@@ -72,31 +73,31 @@ impl HolderChecks {
 
 /// The syndromes of every cell that a coalition has shares of.
 pub(super) struct Syndromes {
-    sharing: CellSharing,
     client_count: usize,
-    check_indices: BTreeMap<Vec<usize>, usize>,
+    /// By lanes and holders.
+    check_indices: BTreeMap<(usize, Vec<usize>), usize>,
     checks: Vec<HolderChecks>,
     /// By round and sender: the index in `checks`, and one syndrome per header row.
     cells: BTreeMap<(usize, usize), (usize, Vec<Fp>)>,
 }
 
 impl Syndromes {
-    pub fn new(sharing: CellSharing, client_count: usize) -> Self {
-        Self { sharing, client_count, check_indices: BTreeMap::new(), checks: Vec::new(), cells: BTreeMap::new() }
+    pub fn new(client_count: usize) -> Self {
+        Self { client_count, check_indices: BTreeMap::new(), checks: Vec::new(), cells: BTreeMap::new() }
     }
 
     /// Adds the cell of `sender` in `round`. `shares` has each holder's index and shares of the header rows.
-    pub fn add_cell(&mut self, round: usize, sender: usize, shares: &[(usize, &[Fp])]) {
+    pub fn add_cell(&mut self, sharing: CellSharing, round: usize, sender: usize, shares: &[(usize, &[Fp])]) {
         if shares.is_empty() {
             return;
         }
         let holders = Vec::from_iter(shares.iter().map(|&(holder, _)| holder));
-        let check_index = *self.check_indices.entry(holders).or_insert_with_key(|holders| {
-            self.checks.push(HolderChecks::new(self.sharing, holders, self.client_count));
+        let check_index = *self.check_indices.entry((sharing.lanes, holders)).or_insert_with_key(|(_, holders)| {
+            self.checks.push(HolderChecks::new(sharing, holders, self.client_count));
             self.checks.len() - 1
         });
         let compute_syndrome = |(row, check): (usize, &RowCheck)| {
-            shares.iter().zip(&check[self.sharing.lanes..]).map(|((_, share), &weight)| share[row] * weight).sum()
+            shares.iter().zip(&check[sharing.lanes..]).map(|((_, share), &weight)| share[row] * weight).sum()
         };
         let syndromes = self.checks[check_index].rows.iter().enumerate().map(compute_syndrome).collect();
         self.cells.insert((round, sender), (check_index, syndromes));
@@ -126,8 +127,13 @@ mod tests {
         let (header, holders) = (sharing.build_header(Some(77)), (0..holder_count as u16).map(ServerId).collect());
         let layout = Layout::new([1, 1, header.len()], sharing.lanes, random_point_count + sharing.lanes - 1);
         let tensors = share_tensor(layout, &holders, &mut SeedableRng::seed_from_u64(1), |_, _, index| header[index]);
-        let mut syndromes = Syndromes::new(sharing, 100);
-        syndromes.add_cell(0, 0, &Vec::from_iter(tensors.values().map(|tensor| tensor.get_shares()).enumerate()));
+        let mut syndromes = Syndromes::new(100);
+        syndromes.add_cell(
+            sharing,
+            0,
+            0,
+            &Vec::from_iter(tensors.values().map(|tensor| tensor.get_shares()).enumerate()),
+        );
         (0..100).filter(|&recipient| syndromes.count_matches(0, 0, recipient) == 3).collect()
     }
 

@@ -6,13 +6,14 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::encode;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::Parameters;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_runtime::Environment;
-use qpost_server::{Observer, ServerStatus};
+use qpost_server::{Observer, ServerEvent, ServerStatus};
 
 use super::reconstruction::CellSharing;
 use super::transcript::{Frame, FrameKind, PublicRecord, RoundRecord, ServerRecord};
@@ -23,7 +24,6 @@ pub(super) struct Recorder {
     pub server: usize,
     pub environment: Environment,
     pub parameters: Parameters,
-    pub sharing: CellSharing,
     pub record: Mutex<ServerRecord>,
     pub public: Arc<Mutex<PublicRecord>>,
     pub row_decoder: Arc<Mutex<RowDecoder>>,
@@ -49,6 +49,12 @@ impl Recorder {
 }
 
 impl Observer for Recorder {
+    fn observe_event(&self, event: &ServerEvent) {
+        if let ServerEvent::RoundCommitted { threshold, .. } = *event {
+            self.public.lock().threshold = threshold;
+        }
+    }
+
     fn observe_status(&self, status: &ServerStatus) {
         let stored_bytes =
             count_stored_bytes(&*self.environment.disk).expect("a simulated disk without faults is readable");
@@ -82,14 +88,8 @@ impl Observer for Recorder {
         self.record_frame(client, kind, round, encode(response).len());
     }
 
-    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
-        let rows = self.sharing.get_header_rows();
-        assert_eq!(share.len(), rows.end, "the epoch does not have {} input lanes", self.sharing.lanes);
-        self.update_round(id.round, |record| {
-            record.share_clients.insert(id.client);
-            record.header_shares.0.resize(self.parameters.client_capacity * rows.len(), Fp::ZERO);
-            record.header_shares.0[id.client.0 as usize * rows.len()..][..rows.len()].copy_from_slice(&share[rows]);
-        });
+    fn observe_cell_share(&self, epoch: &Epoch, id: SubmissionId, share: &[Fp]) {
+        self.update_round(id.round, |record| record.add_cell_share(CellSharing::from_epoch(epoch), id.client, share));
     }
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qpost_admin::NetworkLayout;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::code::Code;
-use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, get_threshold};
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters};
 use qpost_runtime::{DirectoryDisk, Environment};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -80,11 +80,10 @@ fn build_scenario(history: &History, first_round: usize, rng: &mut ChaCha8Rng) -
 }
 
 /// Decodes the rows that the logs of `servers` report as committed, from the disks in `directory`.
-fn read_published_cells(directory: &Path, servers: &[ServerRecord]) -> Result<PublicRecord> {
+fn read_published_cells(directory: &Path, servers: &[ServerRecord], code: Code) -> Result<PublicRecord> {
     let (mut logs, mut decoder, mut public) = (LogSummary::default(), RowDecoder::default(), PublicRecord::default());
     servers.iter().for_each(|server| logs.add_log(&server.log));
     let bounds = Vec::from_iter(logs.row_counts.into_values());
-    let code = Code::from_membership(servers.len(), get_threshold(servers.len()));
     for server in 0..servers.len() {
         let environment = Environment::from_directory(&NetworkLayout::new(directory).get_server_directory(server))?;
         let store = Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code);
@@ -115,9 +114,12 @@ pub(super) fn read_run(directory: &Path, history_path: &Path, rng: &mut ChaCha8R
         Ok(ServerRecord { log, mailboxes: StoredMailboxes::read_latest(&disk)?, ..ServerRecord::default() })
     };
     let servers = (0..server_count).map(read_server).collect::<Result<Vec<_>>>()?;
+    let parameters = Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0);
+    let public = read_published_cells(directory, &servers, Code::from_lanes(parameters.founding_code_lanes))?;
+    let threshold = record.group_commits().values().next_back().map(|reports| reports[0].1.threshold);
     let transcript = Transcript {
-        parameters: Parameters::derive_defaults(server_count, client_count, ROUND_DURATION, 0),
-        public: read_published_cells(directory, &servers)?,
+        parameters,
+        public: PublicRecord { threshold: threshold.context("the run in --dir has no commit")?, ..public },
         servers,
         colluder_cells: Default::default(),
     };

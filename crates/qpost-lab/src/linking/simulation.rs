@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use qpost_admin::{ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network};
+use qpost_admin::{ParameterChanges, ProvisionOptions, ServerHost, StartTime, format_client_name, provision_network};
 use qpost_protocol::parameters::CELL_TEXT_BYTES;
 use qpost_server::{ServerOptions, run_server};
 use qpost_simulation::{Options, Simulation};
 
 use super::mailboxes::StoredMailboxes;
-use super::reconstruction::CellSharing;
 use super::recorder::Recorder;
 use super::scenario::Scenario;
 use super::transcript::{PublicRecord, Transcript};
@@ -48,6 +47,7 @@ pub(super) struct RunOptions {
     /// With one thread, `seed` repeats the run exactly.
     pub thread_count: usize,
     pub weakness: Option<Weakness>,
+    pub epoch_rounds: Option<u64>,
 }
 
 /// Simulates `scenario`, and captures the servers' logs.
@@ -67,7 +67,7 @@ pub(super) fn simulate_scenario(scenario: &Scenario, options: RunOptions) -> Res
 }
 
 fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun> {
-    let RunOptions { server_count, seed, thread_count, weakness } = options;
+    let RunOptions { server_count, seed, thread_count, weakness, epoch_rounds } = options;
     let options = Options {
         min_latency: MIN_LATENCY,
         max_latency: MAX_LATENCY,
@@ -90,6 +90,7 @@ fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun>
         client_capacity: Some(scenario.client_count),
         seed: Some(seed),
         thread_count,
+        changes: ParameterChanges { epoch_rounds, ..ParameterChanges::default() },
         ..ProvisionOptions::new(ROUND_DURATION)
     };
     let network = provision_network(&simulation.get_environment(organizer), &servers, &clients, &options)?;
@@ -103,7 +104,6 @@ fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun>
             server: recorders.len(),
             environment,
             parameters: parameters.clone(),
-            sharing: CellSharing::from_holder_count(server_count, &parameters),
             record: Mutex::default(),
             public: public.clone(),
             row_decoder: row_decoder.clone(),
@@ -161,7 +161,8 @@ fn run_network(scenario: &Scenario, options: RunOptions) -> Result<SimulatedRun>
     let colluder_cells = bodies
         .filter_map(|(identifier, client)| Some((identifier, *scenario.colluder_recipients.get(&client)?)))
         .collect();
-    let transcript = Transcript { parameters, servers, public: std::mem::take(&mut public.lock()), colluder_cells };
+    let public = std::mem::take(&mut *public.lock());
+    let transcript = Transcript { parameters, servers, public, colluder_cells };
     Ok(SimulatedRun { transcript, read_count: read_count.load(Ordering::Relaxed) })
 }
 

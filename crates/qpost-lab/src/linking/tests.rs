@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use qpost_protocol::parameters::CellLayout;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 use qpost_protocol::window::Window;
@@ -18,8 +17,7 @@ fn generate_scenario(client_count: usize, round_count: usize, seed: u64) -> Scen
 
 /// Returns the view of a coalition that knows only presence and send times.
 fn create_blind_view(scenario: &Scenario) -> View {
-    let sharing = CellSharing { layout: CellLayout::from_capacity(scenario.client_count), threshold: 2, lanes: 3 };
-    View::from_prior(&build_prior(scenario, true), sharing)
+    View::from_prior(&build_prior(scenario, true))
 }
 
 fn find_attack(view: &View, scenario: &Scenario, name: &str) -> AttackResult {
@@ -117,7 +115,8 @@ fn logs_statuses_and_frames_do_not_depend_on_recipients_or_on_which_cells_are_re
     scenario.presence.iter_mut().for_each(|clients| clients.fill(true));
     let mut record_servers = |links: &[(usize, usize)]| {
         scenario.messages = links.iter().map(|&(from, to)| Message { round: WARMUP_ROUNDS, from, to }).collect();
-        let options = simulation::RunOptions { server_count: 10, seed: 1, thread_count: 1, weakness: None };
+        let options =
+            simulation::RunOptions { server_count: 10, seed: 1, thread_count: 1, weakness: None, epoch_rounds: None };
         let run = simulate_scenario(&scenario, options).unwrap();
         assert_eq!(run.read_count, links.len());
         run.transcript.servers
@@ -135,6 +134,28 @@ fn logs_statuses_and_frames_do_not_depend_on_recipients_or_on_which_cells_are_re
                     (&busy.sent_bytes_by_step, busy.stored_bytes)
                 );
             }
+        }
+    }
+}
+
+/// 47 is the fewest servers whose first epoch, which has the rules of the genesis, has other lanes than the later ones.
+#[test]
+fn shares_are_attacked_with_the_lanes_of_their_own_epoch() {
+    let (mut scenario, rounds) = (generate_scenario(4, 4, 1), WARMUP_ROUNDS..WARMUP_ROUNDS + 4);
+    scenario.presence.iter_mut().for_each(|clients| clients.fill(true));
+    scenario.messages = rounds.clone().map(|round| Message { round, from: 0, to: 1 }).collect();
+    let options =
+        simulation::RunOptions { server_count: 47, seed: 1, thread_count: 1, weakness: None, epoch_rounds: Some(3) };
+    let transcript = simulate_scenario(&scenario, options).unwrap().transcript;
+    let find_lanes = |round| Some(transcript.servers[0].rounds[&round].find_header_shares(0)?.0.lanes);
+    assert_eq!([rounds.start, rounds.end - 1].map(find_lanes), [Some(12), Some(11)]);
+    let threshold = transcript.public.threshold;
+    assert_eq!(threshold, 9);
+    for (coalition_size, expected_recipients) in [(threshold, vec![]), (threshold + 12, vec![1])] {
+        let view = View::from_transcript(&transcript, &(0..coalition_size).collect(), &build_prior(&scenario, true));
+        for round in rounds.clone() {
+            let recipients = (0..4).filter(|&recipient| view.syndromes.count_matches(round, 0, recipient) > 0);
+            assert_eq!(Vec::from_iter(recipients), expected_recipients, "round {round}, {coalition_size} servers");
         }
     }
 }

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qpost_protocol::ClientId;
 use qpost_protocol::poll::FetchHeader;
 use qpost_protocol::position::Position;
 
 use super::logs::LogSummary;
 use super::mailboxes::decode_mailboxes;
 use super::published::PublishedCells;
-use super::reconstruction::{CellSharing, Syndromes};
+use super::reconstruction::Syndromes;
 use super::scenario::Grid;
 use super::transcript::{FrameKind, Transcript};
 
@@ -51,11 +50,11 @@ pub(super) struct View {
 
 impl View {
     /// Returns the view of a coalition that has observed nothing.
-    pub fn from_prior(prior: &Prior, sharing: CellSharing) -> Self {
+    pub fn from_prior(prior: &Prior) -> Self {
         let client_count = prior.presence.first().map_or(0, Vec::len);
         Self {
             prior: prior.clone(),
-            syndromes: Syndromes::new(sharing, client_count),
+            syndromes: Syndromes::new(client_count),
             signals: prior.create_grid(Signals::default()),
             fetches: prior.create_grid(None),
             published: PublishedCells::default(),
@@ -69,10 +68,9 @@ impl View {
 
     /// Combines the records of `servers`.
     pub fn from_transcript(transcript: &Transcript, servers: &BTreeSet<usize>, prior: &Prior) -> Self {
-        let sharing = CellSharing::from_holder_count(transcript.servers.len(), &transcript.parameters);
-        let mut view = Self::from_prior(prior, sharing);
+        let mut view = Self::from_prior(prior);
         for round in 0..prior.presence.len() {
-            view.add_round(transcript, servers, round, sharing.get_header_rows().len());
+            view.add_round(transcript, servers, round);
         }
         for (&(round, client), &header) in transcript.public.fetches.range(..(prior.presence.len(), 0)) {
             view.fetches[round][client] = Some(header);
@@ -84,7 +82,7 @@ impl View {
         view
     }
 
-    fn add_round(&mut self, transcript: &Transcript, servers: &BTreeSet<usize>, round: usize, row_count: usize) {
+    fn add_round(&mut self, transcript: &Transcript, servers: &BTreeSet<usize>, round: usize) {
         let get_record = |&server: &usize| Some((server, transcript.servers[server].rounds.get(&round)?));
         let records = Vec::from_iter(servers.iter().filter_map(get_record));
         let mut totals = vec![[[0.0; 3]; FrameKind::COUNT]; self.batches.len()];
@@ -103,9 +101,11 @@ impl View {
                 let get_mean = |sum| (count > 0.0).then(|| sum / count);
                 signals.copy_from_slice(&[is_online.then_some(count), get_mean(bytes), get_mean(millis)]);
             }
-            let holders = records.iter().filter(|(_, record)| record.share_clients.contains(ClientId(client as u32)));
-            let shares = holders.map(|(server, record)| (*server, &record.header_shares[client * row_count..]));
-            self.syndromes.add_cell(round, client, &Vec::from_iter(shares));
+            let shares =
+                records.iter().filter_map(|(server, record)| Some((*server, record.find_header_shares(client)?)));
+            let Some((_, (sharing, _))) = shares.clone().next() else { continue };
+            let shares = shares.filter(|(_, (other, _))| *other == sharing).map(|(server, (_, rows))| (server, rows));
+            self.syndromes.add_cell(sharing, round, client, &Vec::from_iter(shares));
         }
     }
 

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use qpost_field::Fp;
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::reply::PollOutcome;
 use qpost_protocol::table::CommitLines;
@@ -217,8 +218,8 @@ impl Observer for LabObserver {
         self.recorder.observe_request(client, request);
     }
 
-    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
-        self.recorder.observe_cell_share(id, share);
+    fn observe_cell_share(&self, epoch: &Epoch, id: SubmissionId, share: &[Fp]) {
+        self.recorder.observe_cell_share(epoch, id, share);
     }
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {

@@ -12,6 +12,7 @@ use qpost_field::{Fp, encode_elements};
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::BODY_ELEMENTS;
 use qpost_protocol::poll::FetchShare;
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
@@ -143,7 +144,7 @@ impl Observer for Recorder {
         self.add_value("response", || json!([client, response]));
     }
 
-    fn observe_cell_share(&self, id: SubmissionId, share: &[Fp]) {
+    fn observe_cell_share(&self, _epoch: &Epoch, id: SubmissionId, share: &[Fp]) {
         self.add_elements("cell share", json!(id), share);
     }
 

@@ -71,9 +71,11 @@ pub async fn run_shuffle(
     #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
     let mut reconstructed = reconstruct_forwarded_pieces(&rounds.entry, view, round).await;
     #[cfg(feature = "lab")]
-    for (&id, share) in reconstructed.held.values_mut().flatten() {
-        rounds.context.observer.observe_cell_share(id, &share.elements);
-        rounds.context.observer.intercept_input_share(&mut share.elements);
+    for epoch in state.iter_open_epochs() {
+        for (&id, share) in reconstructed.held.get_mut(&epoch.number).into_iter().flatten() {
+            rounds.context.observer.observe_cell_share(epoch, id, &share.elements);
+            rounds.context.observer.intercept_input_share(&mut share.elements);
+        }
     }
     let mailboxes = rounds.results.load_mailboxes(state).await;
     let tagged_shares = load_tagged_shares(rounds, state).await;
