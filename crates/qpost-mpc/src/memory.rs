@@ -283,6 +283,7 @@ impl MemoryNetwork {
             threshold,
             label,
             member_count: participants.len(),
+            known_member_count: participants.len(),
             quorum: participants.len() * 3 / 4,
             light_servers: ServerSet::default(),
             lagging_servers: ServerSet::default(),

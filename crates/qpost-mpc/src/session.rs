@@ -21,8 +21,8 @@ use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
 
-/// The settings of one attempt. All participants must agree on all but `own_id`, `keys`, `lagging_servers`, `slow_link_servers`,
-/// `has_recent_failure`, `timeouts` and `min_bytes_per_second`.
+/// The settings of one attempt. All participants must agree on all but `own_id`, `known_member_count`, `keys`, `lagging_servers`,
+/// `slow_link_servers`, `has_recent_failure`, `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -35,6 +35,8 @@ pub struct SessionConfig {
     pub threshold: usize,
     /// n, the number of servers that could take part in an attempt with the same inputs.
     pub member_count: usize,
+    /// The members of this server's own ledger state, which can be later than that of `member_count`.
+    pub known_member_count: usize,
     /// The most servers that any step needs. Each layer waits for that many receivers.
     pub quorum: usize,
     /// Up to `threshold` participants with slow links. They receive seeds instead of shares, and deal last.
@@ -67,7 +69,10 @@ pub struct SessionConfig {
 impl SessionConfig {
     /// Returns the number of members such that any two sets of that size have an honest server in common.
     pub fn get_transcript_quorum(&self) -> usize {
-        get_transcript_quorum(self.member_count.max(self.participants.len()), self.threshold)
+        get_transcript_quorum(
+            self.member_count.max(self.known_member_count).max(self.participants.len()),
+            self.threshold,
+        )
     }
 }
 

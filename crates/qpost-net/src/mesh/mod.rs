@@ -359,9 +359,10 @@ impl Mesh {
         self.0.shared.probes.get_unresponsive_peers()
     }
 
-    /// Returns whether `peer` has sent nothing since its latest probe started.
+    /// Returns whether `peer` has sent nothing since its latest probe started, or that probe has yet to start.
     pub fn is_probe_unanswered(&self, peer: ServerId) -> bool {
-        self.0.shared.get_recovery(peer).is_some_and(|recovery| recovery.liveness.awaits_answer())
+        self.0.shared.probes.is_requested(peer)
+            || self.0.shared.get_recovery(peer).is_some_and(|recovery| recovery.liveness.awaits_answer())
     }
 
     /// Returns whether pulls and timestamps show that the frames of over a third of the peers are late because of queues.

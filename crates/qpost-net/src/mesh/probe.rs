@@ -43,6 +43,10 @@ impl Probes {
         self.has_request.notify_one();
     }
 
+    pub(super) fn is_requested(&self, peer: ServerId) -> bool {
+        self.requested_peers.lock().contains(peer)
+    }
+
     pub(super) fn get_unresponsive_peers(&self) -> ServerSet {
         let mut timed_out = self.timed_out.lock();
         timed_out.retain(|_, recovery| recovery.upgrade().is_some_and(|recovery| recovery.liveness.is_unresponsive()));

@@ -147,7 +147,8 @@ pub fn get_receiver_quorum(member_count: usize, participant_count: usize, thresh
 
 /// Returns the servers that must fsync their shares of a round before the ledger commits it.
 ///
-/// In an outage, the margins for departures shrink so that some participants may still be late.
+/// An outage has no margins for departures, so each further participant is one more that may be late. Outside an outage, they
+/// shrink so that some participants may still be late.
 pub fn get_commit_quorum(
     member_count: usize,
     participant_count: usize,
@@ -159,7 +160,10 @@ pub fn get_commit_quorum(
     let preferred_quorum =
         (body_quorum + get_body_margin(member_count)).max(mailbox_quorum + get_mailbox_margin(member_count));
     let awaited_count = NominalSize::new(member_count, threshold).get_awaited_count(participant_count);
-    let quorum = awaited_count.clamp(body_quorum.max(mailbox_quorum), preferred_quorum);
+    let quorum = match participant_count < get_healthy_quorum(member_count, threshold) {
+        true => body_quorum.max(mailbox_quorum),
+        false => awaited_count.clamp(body_quorum.max(mailbox_quorum), preferred_quorum),
+    };
     quorum.max(wide::get_wide_holder_quorum(member_count, threshold, mailbox_lanes))
 }
 

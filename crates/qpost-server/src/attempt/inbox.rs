@@ -58,14 +58,19 @@ pub struct PeerMessages {
     pub report: Option<Bytes>,
     pub manifest: Option<Bytes>,
     pub has_queried: bool,
+    /// Its computation messages, while this server has yet to enter `attempt`.
+    early_messages: Vec<Bytes>,
 }
 
 #[derive(Default)]
 pub struct InboxState {
     pub peers: BTreeMap<ServerId, PeerMessages>,
-    /// The attempt that this server is in. Computation messages start only after a participant has
-    /// entered, so those of any other attempt are useless.
+    /// The attempt that this server is in.
     active_attempt: Option<AttemptId>,
+    /// The attempt that it has entered last. Computation messages of earlier ones are useless.
+    latest_attempt: Option<AttemptId>,
+    /// The attempt that it has entered before that one.
+    previous_attempt: Option<AttemptId>,
     computation_messages: VecDeque<(ServerId, Bytes)>,
     computing_peers: ServerSet,
     /// It includes the messages that the session has taken, and still holds.
@@ -79,6 +84,12 @@ impl InboxState {
     /// Returns the senders whose latest messages satisfy `predicate`.
     pub fn find_peers(&self, predicate: impl Fn(&PeerMessages) -> bool) -> ServerSet {
         self.peers.iter().filter(|(_, messages)| predicate(messages)).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the senders that have entered this server's previous attempt, but not yet its current one.
+    pub fn find_trailing_peers(&self) -> ServerSet {
+        let attempts = self.previous_attempt.zip(self.active_attempt).map(|(previous, active)| previous..active);
+        self.find_peers(|peer| attempts.as_ref().is_some_and(|attempts| attempts.contains(&peer.attempt)))
     }
 
     /// Returns the announced status of each of `servers`.
@@ -115,11 +126,14 @@ impl AttemptInbox {
         let state = &mut *self.state.lock();
         let is_new_attempt = state.peers.get(&from).is_none_or(|peer| peer.attempt != attempt);
         if is_new_attempt {
+            // The announcement of the new attempt replaces it.
+            let link = state.peers.get(&from).and_then(|peer| peer.link);
             state.peers.insert(
                 from,
                 PeerMessages {
                     attempt,
-                    link: None,
+                    link,
+                    early_messages: Vec::new(),
                     absent_rows: RowSet::default(),
                     report: None,
                     manifest: None,
@@ -152,6 +166,10 @@ impl AttemptInbox {
                 state.computation_messages.extend(charge_payload().map(|payload| (from, payload)));
                 self.message_queued.notify_waiters();
             }
+            // A manifest can name this server before it has entered the attempt.
+            (MessageKind::Computation, Some(peer)) if Some(attempt) > state.latest_attempt => {
+                peer.early_messages.extend(charge_payload());
+            }
             _ => {}
         }
         if is_new_attempt || kind != MessageKind::Computation {
@@ -159,12 +177,21 @@ impl AttemptInbox {
         }
     }
 
-    /// Sets the attempt whose computation messages are queued, and drops those of the previous one.
+    /// Sets the attempt whose computation messages are queued, and drops those of earlier ones.
     pub fn set_active_attempt(&self, attempt: Option<AttemptId>) {
         let state = &mut *self.state.lock();
         state.active_attempt = attempt;
         state.computation_messages.clear();
         state.computing_peers = ServerSet::default();
+        let Some(attempt) = attempt else { return };
+        state.previous_attempt = state.latest_attempt.replace(attempt);
+        for (&id, peer) in state.peers.iter_mut().filter(|(_, peer)| peer.attempt <= attempt) {
+            let messages = std::mem::take(&mut peer.early_messages);
+            if peer.attempt == attempt && !messages.is_empty() {
+                state.computing_peers.insert(id);
+                state.computation_messages.extend(messages.into_iter().map(|payload| (id, payload)));
+            }
+        }
     }
 
     /// Returns whether this server is in an attempt.
@@ -205,6 +232,23 @@ mod tests {
             }
             let peer = &inbox.state.lock().peers[&ServerId(1)];
             assert_eq!((peer.report.is_some(), peer.manifest.is_some()), (is_stored, is_stored));
+        }
+    }
+
+    #[test]
+    fn computation_messages_that_precede_the_entry_are_kept_and_those_of_an_earlier_attempt_are_not() {
+        let (inbox, attempts) = (AttemptInbox::default(), [0, 1, 2].map(|round| AttemptId::from_round(0, round)));
+        inbox.set_active_attempt(Some(attempts[0]));
+        for (sender, attempt) in (0..).map(ServerId).zip(attempts) {
+            inbox.deliver_message(sender, &encode_message(attempt, MessageKind::Computation, &[7]).into(), 10_000);
+        }
+        for (attempt, sender) in [(attempts[1], 1), (attempts[2], 2)] {
+            inbox.set_active_attempt(Some(attempt));
+            let state = &mut *inbox.state.lock();
+            let messages = Vec::from_iter(std::iter::from_fn(|| state.pop_computation_message()));
+            assert_eq!(messages, [(ServerId(sender), Bytes::from_static(&[7]))]);
+            assert_eq!(state.count_computing_peers(), 1);
+            assert_eq!(state.find_trailing_peers(), ServerSet::from_iter([ServerId(sender - 1)]));
         }
     }
 

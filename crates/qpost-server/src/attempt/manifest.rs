@@ -34,7 +34,9 @@ const TOLERATED_VICTIM_DIVISOR: usize = 4;
 #[derive(Serialize, Deserialize)]
 pub struct Manifest<Inputs> {
     pub leader: ServerId,
-    /// The servers that have entered the attempt. One whose report was late holds no input, but receives shares.
+    /// The height of the ledger state from which lanes and quorums follow.
+    pub height: u64,
+    /// The servers that have entered the attempt, or are about to. One whose report was late holds no input, but receives shares.
     pub participants: ServerSet,
     /// The participants that receive seeds instead of shares, and deal last.
     pub light_servers: ServerSet,
@@ -63,7 +65,29 @@ fn list_allowed_participants(state: &LedgerState, latest_state: &LedgerState) ->
     if latest_state.threshold <= state.threshold { members.union(&latest_state.get_member_set()) } else { members }
 }
 
+/// Refuses the `named` state of a manifest unless an attempt on `own_state` could have started on it, with the same threshold.
+fn check_named_state(named: &LedgerState, own_state: &LedgerState, topic: Topic) -> Result<(), ManifestFault> {
+    // Only a shuffle belongs to a stage.
+    if named.threshold != own_state.threshold || (topic == Topic::Round && named.stage != own_state.stage) {
+        return Err(ManifestFault::IncompatibleHeight { height: named.height, own_height: own_state.height });
+    }
+    Ok(())
+}
+
 impl Attempt<'_> {
+    /// Waits until the ledger has reached the `height` of a manifest, and makes its state the agreed one.
+    async fn adopt_state(&self, height: u64) -> Result<(), ManifestFault> {
+        if height == self.state.height {
+            return Ok(());
+        }
+        let view = timeout(self.timeouts.leader, self.context.ledger.wait_for_state(|state| state.height >= height));
+        let state = view.await.ok().and_then(|view| view.find_state(height).cloned());
+        let state = state.ok_or(ManifestFault::UnknownHeight { height, own_height: self.state.height })?;
+        check_named_state(&state, self.state, self.driver.topic)?;
+        _ = self.agreed_state.set(state);
+        Ok(())
+    }
+
     /// Returns the members in the order in which they lead.
     ///
     /// Retries use the ledger's coin, so that no coalition can choose servers that lead all attempts of a round. First
@@ -125,9 +149,11 @@ impl Attempt<'_> {
         if !participants.contains(self.context.id) {
             return Err(AttemptError::LeftOut(leader));
         }
-        let member_count = participants.intersection(&members).len();
-        if !participants.contains(leader) || member_count < self.quorum {
-            return Err(refuse(ManifestFault::TooFewMembers { member_count, quorum: self.quorum }));
+        self.adopt_state(manifest.height).await.map_err(refuse)?;
+        let (member_count, quorum) =
+            (participants.intersection(&self.get_agreed_state().get_member_set()).len(), self.get_agreed_quorum());
+        if !participants.contains(leader) || member_count < quorum {
+            return Err(refuse(ManifestFault::TooFewMembers { member_count, quorum }));
         }
         if let Some(server) = participants
             .difference(&list_allowed_participants(self.state, &self.context.get_view().state))
@@ -195,6 +221,8 @@ impl Attempt<'_> {
             state.peers.get(&leader).is_some_and(|own| own.attempt == self.id && own.report.is_some())
         };
         self.driver.inbox.wait_for_value(|state| has_own_report(state).then_some(())).await;
+        let trailing_servers = self.find_trailing_servers(&self.driver.inbox.state.lock());
+        self.context.mesh.probe_peers(&trailing_servers);
         let mut reports = self.collect_reports().await?;
         let deadline = Instant::now() + self.timeouts.pieces;
         while !are_sufficient(&reports) && reports.len() < self.get_candidates().len() && Instant::now() < deadline {
@@ -206,7 +234,9 @@ impl Attempt<'_> {
         let links = self.driver.inbox.state.lock().collect_links(&participants);
         let dealer_delays = links.compute_dealer_delays(&participants, &light_servers, self.state.threshold);
         let inputs = select_inputs(&reports)?;
-        let manifest = encode(&Manifest { leader, participants, light_servers, dealer_delays, is_robust, inputs });
+        let height = self.state.height;
+        let manifest =
+            encode(&Manifest { leader, height, participants, light_servers, dealer_delays, is_robust, inputs });
         self.context.mesh.exempt_next_records();
         for to in self.context.mesh.get_connected().iter() {
             self.send_message(to, "manifest", MessageKind::Manifest, &manifest);
@@ -214,10 +244,25 @@ impl Attempt<'_> {
         Ok(())
     }
 
+    /// Returns the servers that have entered the previous attempt of a shuffle, and not yet this one.
+    ///
+    /// Servers may skip a preparation or the polls of a round, so those attempts expect nobody.
+    fn find_trailing_servers(&self, state: &InboxState) -> ServerSet {
+        match self.driver.topic {
+            Topic::Round => state.find_trailing_peers().intersection(&self.get_candidates()),
+            _ => ServerSet::default(),
+        }
+    }
+
     /// Returns the participants and the light servers of a manifest that this server sends now.
-    pub(super) fn select_participants<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> (ServerSet, ServerSet) {
+    ///
+    /// A trailing server that has answered a probe takes part. Its entry may be queued behind the bytes of a failed attempt,
+    /// and a retry without it would have less slack than that one.
+    pub fn select_participants<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> (ServerSet, ServerSet) {
         let state = self.driver.inbox.state.lock();
-        let ready = self.find_ready_servers(&state).intersection(&self.state.get_member_set());
+        let trailing_servers = self.find_trailing_servers(&state);
+        let live_servers = trailing_servers.iter().filter(|&id| !self.context.mesh.is_probe_unanswered(id)).collect();
+        let ready = self.find_ready_servers(&state).union(&live_servers).intersection(&self.state.get_member_set());
         let participants = ready.union(&reports.keys().copied().collect());
         let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
         (participants, light_servers)
@@ -282,6 +327,16 @@ mod tests {
         let count_participants =
             |member_count| list_allowed_participants(&state, &create_genesis_state(member_count)).len();
         assert_eq!([14, 15].map(count_participants), [14, 13]);
+    }
+
+    #[test]
+    fn named_state_may_have_other_members_but_no_other_threshold_and_for_a_shuffle_no_other_stage() {
+        let own_state = create_genesis_state(16);
+        let is_accepted = |member_count, stage, topic| {
+            check_named_state(&LedgerState { stage, ..create_genesis_state(member_count) }, &own_state, topic).is_ok()
+        };
+        assert_eq!([14, 15, 19, 20].map(|count| is_accepted(count, 0, Topic::Round)), [false, true, true, false]);
+        assert_eq!([Topic::Round, Topic::Preparation].map(|topic| is_accepted(16, 1, topic)), [false, true]);
     }
 
     #[test]

@@ -140,6 +140,8 @@ pub struct Attempt<'a> {
     driver: &'a AttemptDriver,
     /// The ledger's state when the attempt started.
     pub state: &'a LedgerState,
+    /// The state at the height that the manifest names.
+    agreed_state: OnceLock<Arc<LedgerState>>,
     /// They are longer than those of `context` if the mesh was overloaded when the attempt started.
     pub timeouts: Timeouts,
     /// The fewest participants.
@@ -179,6 +181,7 @@ impl<'a> Attempt<'a> {
             context: &driver.context,
             driver,
             state,
+            agreed_state: OnceLock::new(),
             timeouts: driver.select_timeouts(),
             quorum,
             own_report: OnceLock::new(),
@@ -250,6 +253,17 @@ impl<'a> Attempt<'a> {
             }
             sleep_until(deadline).await;
         }
+    }
+
+    /// Returns the state from which all participants derive lanes and quorums: the one that the manifest names. Until
+    /// there is a manifest it is [`Self::state`], which this server names if it leads. Both have the same threshold.
+    pub fn get_agreed_state(&self) -> &LedgerState {
+        self.agreed_state.get().map_or(self.state, |state| state)
+    }
+
+    /// Returns the fewest participants under [`Self::get_agreed_state`].
+    fn get_agreed_quorum(&self) -> usize {
+        if self.driver.topic == Topic::Poll { self.quorum } else { self.get_agreed_state().get_round_quorum() }
     }
 
     /// Returns the time that the session's bytes may need on the announced links.

@@ -36,7 +36,7 @@ pub struct AttemptSession<'a> {
 impl Attempt<'_> {
     /// Starts the computation. Only servers with equal manifests can take part in the same one.
     pub fn start_session<Inputs: Serialize>(&self, manifest: &Manifest<Inputs>) -> AttemptSession<'_> {
-        let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.state, self.timeouts);
+        let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.get_agreed_state(), self.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_rates());
         self.context.progress.lock().light_servers = manifest.light_servers.clone();
@@ -51,7 +51,8 @@ impl Attempt<'_> {
             leader: manifest.leader,
             threshold: state.threshold,
             member_count: state.members.len(),
-            quorum: self.quorum,
+            known_member_count: self.state.members.len(),
+            quorum: self.get_agreed_quorum(),
             light_servers: manifest.light_servers.clone(),
             lagging_servers: links.find_lagging_servers(),
             slow_link_servers: links.find_slow_links(),

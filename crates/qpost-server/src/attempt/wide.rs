@@ -10,7 +10,7 @@ use super::{Attempt, AttemptError, Manifest};
 
 impl Attempt<'_> {
     fn fit_wide_lanes(&self, participants: &ServerSet, light_servers: &ServerSet) -> Option<WideLanes> {
-        WideLanes::choose(self.state.members.len(), self.state.threshold)
+        WideLanes::choose(self.get_agreed_state().members.len(), self.state.threshold)
             .filter(|wide| wide.has_spare_servers(participants, light_servers))
     }
 

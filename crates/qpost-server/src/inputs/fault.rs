@@ -11,6 +11,10 @@ pub enum ManifestFault {
     Malformed { byte_count: usize },
     #[error("it names {member_count} members, and needs {quorum} including its leader")]
     TooFewMembers { member_count: usize, quorum: usize },
+    #[error("it names ledger height {height}, whose state this server at height {own_height} does not have")]
+    UnknownHeight { height: u64, own_height: u64 },
+    #[error("it names ledger height {height}, which has another threshold or stage than height {own_height}")]
+    IncompatibleHeight { height: u64, own_height: u64 },
     #[error("it names server {0}, which is outside the membership")]
     NotMember(ServerId),
     #[error("it names epoch {0}, which is not open")]

@@ -14,11 +14,16 @@ use super::checkpoint::ReplicatedState;
 use super::snapshot::{BaseProof, DecidedBlock, History, MAX_HISTORY_BLOCKS, SnapshotError};
 use super::state::LedgerState;
 
+/// The states before its own that a view keeps. A manifest can name the height of one of them.
+const MAX_EARLIER_STATES: usize = 4;
+
 /// What the ledger publishes to the server's other tasks after each block.
 #[derive(Clone)]
 pub struct LedgerView {
     /// While [`Self::is_checkpoint_due`], the state that the checkpoint would import.
     pub state: Arc<LedgerState>,
+    /// The latest states before `state`, oldest first.
+    earlier_states: Vec<Arc<LedgerState>>,
     pub(super) replicated: ReplicatedState,
     /// The path to `state` from the latest certified state.
     pub(super) history: History,
@@ -38,7 +43,8 @@ impl LedgerView {
     /// Returns the view of `replicated`, which must be the verified initial state of `history`, before any of its blocks.
     fn from_base(replicated: ReplicatedState, history: History) -> Self {
         let (state, history) = (replicated.to_current(), History::from_base(history.base, history.proof));
-        Self { state, replicated, history, pending_base: None, committees: BTreeMap::new() }.with_derived_fields()
+        let (earlier_states, committees) = Default::default();
+        Self { state, earlier_states, replicated, history, pending_base: None, committees }.with_derived_fields()
     }
 
     fn with_derived_fields(mut self) -> Self {
@@ -56,6 +62,8 @@ impl LedgerView {
     pub(super) fn append_block(&self, block: Arc<DecidedBlock>, replicated: ReplicatedState) -> Self {
         let mut view = Self { state: replicated.to_current(), replicated, ..self.clone() };
         view.history.blocks.push(block);
+        view.earlier_states.drain(..view.earlier_states.len().saturating_sub(MAX_EARLIER_STATES - 1));
+        view.earlier_states.push(self.state.clone());
         let chain = &view.state.chain;
         let certified_height = chain.certified.as_ref().map(|certified| certified.statement.height);
         if let Some(base) = view.pending_base.take_if(|base| Some(base.get_height()) == certified_height) {
@@ -72,6 +80,11 @@ impl LedgerView {
     /// Returns whether the ledger still has the rules of an earlier release, under which no round runs.
     pub fn is_checkpoint_due(&self) -> bool {
         self.replicated.is_checkpoint_due()
+    }
+
+    /// Returns the state at `height`, if it is this view's or one of the [`MAX_EARLIER_STATES`] before it.
+    pub fn find_state(&self, height: u64) -> Option<&Arc<LedgerState>> {
+        self.earlier_states.iter().chain([&self.state]).find(|state| state.height == height)
     }
 
     /// Returns whether the snapshot has every block since the genesis.

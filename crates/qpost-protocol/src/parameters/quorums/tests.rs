@@ -46,7 +46,7 @@ fn reference_network_has_the_documented_lanes_and_quorums() {
     };
     assert_eq!(describe_round(500), ([75, 25, 75, 57, 101, 150], [349, 385, 342]));
     assert_eq!(describe_round(400), ([75, 25, 75, 57, 71, 97], [349, 385, 306]));
-    assert_eq!(describe_round(350), ([63, 13, 34, 33, 59, 74], [325, 335, 306]));
+    assert_eq!(describe_round(350), ([63, 13, 34, 33, 59, 74], [325, 334, 306]));
     assert_eq!(describe_round(334), ([55, 5, 33, 33, 55, 74], [309, 333, 294]));
     assert_eq!([get_ledger_quorum(500), get_round_quorum(500, 100), get_healthy_quorum(500, 100)], [334, 334, 374]);
 }
@@ -124,6 +124,18 @@ fn every_attempt_reaches_its_quorums_and_its_results_survive_a_fifth_that_withho
                     let sharing_quorum = get_sharing_quorum(threshold, lanes.body.max(lanes.mailbox));
                     assert!(commit_quorum >= sharing_quorum + member_count / 5, "{context}");
                 }
+            }
+        }
+    }
+}
+
+#[test]
+fn commit_quorum_of_an_outage_does_not_rise_with_the_participants() {
+    for (server_count, threshold) in iter_sizes() {
+        for live_count in get_round_quorum(server_count, threshold)..get_healthy_quorum(server_count, threshold) {
+            for (lanes, commit_quorum) in list_attempts(server_count, live_count, threshold) {
+                let sharing_quorum = get_sharing_quorum(threshold, lanes.body.max(lanes.mailbox));
+                assert_eq!(commit_quorum, sharing_quorum + server_count / 5, "{live_count} of {server_count}");
             }
         }
     }

@@ -126,8 +126,12 @@ pub async fn run_shuffle(
     rounds.context.report_phase(round, Phase::Shuffle);
     let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
     // The bodies have at least one lane.
-    let min_commit_quorum =
-        get_commit_quorum(state.members.len(), participants.len(), state.threshold, [1, lanes.mailbox]);
+    let min_commit_quorum = get_commit_quorum(
+        attempt.get_agreed_state().members.len(),
+        participants.len(),
+        state.threshold,
+        [1, lanes.mailbox],
+    );
     session.require_live_servers(min_commit_quorum);
     let holder_count = destination.mailboxes.as_ref().map_or(0, |mailboxes| mailboxes.holders.len());
     destination.keeps_mailboxes = allows_wide_shuffle(attempt)

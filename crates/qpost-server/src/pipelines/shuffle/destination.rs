@@ -43,7 +43,8 @@ pub fn build_destination(
 
 /// Returns the destination of `attempt` without the previous mailboxes.
 pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
-    let (state, client_capacity) = (attempt.state, attempt.state.get_parameters().client_capacity);
+    let state = attempt.get_agreed_state();
+    let client_capacity = state.get_parameters().client_capacity;
     Destination {
         mailboxes: None,
         keeps_mailboxes: false,
@@ -89,7 +90,7 @@ pub fn build_result<Inputs>(
         result,
         cell_ids,
     };
-    match attempt.state.find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
+    match attempt.get_agreed_state().find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
         Some(quorum) => Err(AttemptError::TooFewHolders { shares: "results", holder_count: holders.len(), quorum }),
         None => Ok((action, shares)),
     }
