@@ -42,7 +42,7 @@ use qpost_protocol::chain::EpochCertificate;
 use qpost_protocol::codec::decode;
 use qpost_protocol::incarnation::Incarnation;
 use qpost_protocol::wire::Refusal;
-use qpost_protocol::{Digest, Round, ServerId};
+use qpost_protocol::{Digest, Round, ServerId, ServerSet};
 use tokio::sync::watch;
 
 pub use self::application::LedgerApplication;
@@ -118,6 +118,11 @@ impl Ledger {
     /// Returns whether enough servers hold the shares of an action that this server has announced.
     pub fn has_ready_action(&self) -> bool {
         self.proposals.lock().find_ready_action(&self.get_view().state).is_some()
+    }
+
+    /// Returns the servers that have recently announced their shares of the action with `digest`.
+    pub fn list_holders(&self, digest: &Digest) -> ServerSet {
+        self.proposals.lock().list_holders(digest)
     }
 
     /// Returns the admissions in the pool that give a member another address.

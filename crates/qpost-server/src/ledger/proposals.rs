@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use qpost_protocol::admission::Order;
 use qpost_protocol::keys::VerifyingKey;
-use qpost_protocol::{ClientId, Digest, Round, ServerId};
+use qpost_protocol::{ClientId, Digest, Round, ServerId, ServerSet};
 
 use super::block::{Action, MAX_BLOCK_TRANSACTIONS, Transaction};
 use super::state::LedgerState;
@@ -146,10 +146,14 @@ impl Proposals {
         digests.push_front(digest);
     }
 
+    /// Returns the servers that have recently announced their shares of the action with `digest`.
+    pub fn list_holders(&self, digest: &Digest) -> ServerSet {
+        self.held_digests.iter().filter(|(_, digests)| digests.contains(digest)).map(|(&id, _)| id).collect()
+    }
+
     /// Returns whether enough members hold the shares of `action`, whose digest is `digest`.
     pub fn has_holder_quorum(&self, state: &LedgerState, action: &Action, digest: &Digest) -> bool {
-        let holders = self.held_digests.iter().filter(|(_, digests)| digests.contains(digest));
-        let holder_count = holders.filter(|(id, _)| state.members.contains_key(id)).count();
+        let holder_count = self.list_holders(digest).iter().filter(|id| state.members.contains_key(id)).count();
         state.find_commit_quorum(action).is_some_and(|quorum| holder_count >= quorum)
     }
 

@@ -27,6 +27,7 @@ mod key_escrow;
 mod lineages;
 mod long_scans;
 mod lost_keys;
+mod mailbox_holders;
 mod mailbox_resets;
 mod malformed;
 mod mass_loss;

@@ -9,12 +9,12 @@ use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
-use super::destination::{AttemptResult, build_destination, build_empty_destination, build_result};
+use super::destination::{AttemptResult, build_result};
+use super::mailboxes::{HeldMailboxes, MailboxPlan, MailboxReport};
 use super::manifest::{
     Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
     remove_duplicates, select_submissions,
 };
-use super::recovery::{Recovery, RecoveryReport, load_tagged_shares};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
 use crate::entry::reconstruct_forwarded_pieces;
@@ -27,8 +27,7 @@ use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 #[derive(Serialize, Deserialize)]
 struct ReportDetails {
     preparations: Vec<PreparationId>,
-    has_mailboxes: bool,
-    recovery: RecoveryReport,
+    mailboxes: MailboxReport,
 }
 
 /// The leader's choice besides the submissions.
@@ -36,8 +35,7 @@ struct ReportDetails {
 struct ManifestDetails {
     /// Each preparation and its holders.
     preparations: Vec<(PreparationId, ServerSet)>,
-    mailbox_holders: ServerSet,
-    recovery: Option<Recovery>,
+    mailboxes: MailboxPlan,
 }
 
 /// Returns the identifier of each accepted cell, in ascending order of submission.
@@ -56,10 +54,9 @@ fn select_inputs(
     let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
     let has_wide_lanes = allows_wide_shuffle(attempt) && attempt.expects_wide_lanes(reports);
     let preparations = select_preparations(attempt, pools, submission_count, has_wide_lanes);
-    let mailbox_holders = reports.iter().filter(|(_, own)| own.details.has_mailboxes).map(|(&id, _)| id).collect();
-    let recovery_reports = reports.iter().map(|(&id, report)| (id, report.details.recovery));
-    let recovery = Recovery::from_reports(attempt.state, &mailbox_holders, &recovery_reports.collect());
-    InputManifest { selections, details: ManifestDetails { preparations, mailbox_holders, recovery } }
+    let mailbox_reports = reports.iter().map(|(&id, report)| (id, &report.details.mailboxes));
+    let mailboxes = MailboxPlan::from_reports(attempt, &mailbox_reports.collect());
+    InputManifest { selections, details: ManifestDetails { preparations, mailboxes } }
 }
 
 pub async fn run_shuffle(
@@ -77,20 +74,18 @@ pub async fn run_shuffle(
             rounds.context.observer.intercept_input_share(&mut share.elements);
         }
     }
-    let mailboxes = rounds.results.load_mailboxes(state).await;
-    let tagged_shares = load_tagged_shares(rounds, state).await;
+    let mut held_mailboxes = HeldMailboxes::load_shares(rounds, state).await;
     let pool = rounds.preparations.pool.list_unused(state);
     let details = ReportDetails {
         preparations: pool.iter().map(Preparation::get_id).collect(),
-        has_mailboxes: mailboxes.is_some(),
-        recovery: RecoveryReport { has_tags: tagged_shares.is_some(), has_rows: rounds.publisher.has_rows(state) },
+        mailboxes: held_mailboxes.build_report(rounds, state),
     };
     let report = InputReport { holdings: describe_holdings(attempt, &rounds.entry, &reconstructed), details };
     let are_sufficient = |reports: &BTreeMap<_, _>| reports.len() >= count_awaited_servers(attempt);
     let manifest =
         attempt.agree_on_manifest(&report, are_sufficient, |reports| Ok(select_inputs(attempt, reports))).await?;
     let (participants, submissions) = (&manifest.participants, &manifest.inputs.selections);
-    let ManifestDetails { preparations, mailbox_holders, recovery } = &manifest.inputs.details;
+    let ManifestDetails { preparations, mailboxes } = &manifest.inputs.details;
     check_participants(attempt, participants)
         .and_then(|()| check_submissions(attempt, participants, submissions, &report.holdings))
         .map_err(|reason| manifest.describe_refusal(reason))?;
@@ -100,11 +95,7 @@ pub async fn run_shuffle(
     }
     let comparisons = compare_submissions(attempt, submissions, &report.holdings);
     let submissions = &remove_duplicates(submissions.clone());
-    let mailbox_holders = mailbox_holders.intersection(participants);
-    let mut destination = match recovery.as_ref().filter(|recovery| recovery.has_mailboxes) {
-        Some(_) => build_empty_destination(attempt),
-        None => build_destination(attempt, mailbox_holders, mailboxes)?,
-    };
+    let mut destination = mailboxes.build_destination(attempt, participants, &mut held_mailboxes)?;
     #[cfg(feature = "lab")]
     rounds.context.observer.intercept_partition_count(&mut destination.partition_count);
     #[cfg(feature = "lab")]
@@ -137,10 +128,7 @@ pub async fn run_shuffle(
     destination.keeps_mailboxes = allows_wide_shuffle(attempt)
         && attempt.find_wide_lanes(&manifest).is_some_and(|wide| wide.keeps_mailboxes(round, holder_count));
     let shuffle = async {
-        if let Some(recovery) = recovery {
-            let shares = tagged_shares.as_ref();
-            Box::pin(recovery.recover_commit((rounds, state), (&mut session, lanes), shares, &mut destination)).await?;
-        }
+        mailboxes.recover_commit((rounds, state), (&mut session, lanes), held_mailboxes, &mut destination).await?;
         Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?)
     };
     let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;

@@ -2,6 +2,7 @@
 
 mod cells;
 mod destination;
+mod mailboxes;
 mod manifest;
 mod recovery;
 mod released;
