@@ -9,6 +9,14 @@ pub trait Channel: Send {
     /// injection; the receiver is not told it.
     fn send(&self, to: ServerId, step: Step, payload: Vec<u8>);
 
+    /// Like [`Self::send`], for a dealing of a layer. Later messages may overtake it.
+    fn send_dealing(&self, to: ServerId, step: Step, payload: Vec<u8>) {
+        self.send(to, step, payload);
+    }
+
+    /// Discards the dealings that are still queued. None arrives after a message that is sent later.
+    fn cancel_dealings(&self) {}
+
     /// Requests the messages that server `from` has sent and that have not arrived, on another path than the direct one.
     fn pull(&self, from: ServerId);
 

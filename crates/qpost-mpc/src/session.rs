@@ -223,6 +223,7 @@ impl<C: Channel> Session<C> {
     pub fn abort_on_error<T>(&mut self, result: Result<T, MpcError>) -> Result<T, MpcError> {
         if let (Err(error), None) = (&result, &self.failure) {
             self.failure = Some(error.clone());
+            self.channel.cancel_dealings();
             for peer in self.config.participants.iter().filter(|&id| id != self.config.own_id) {
                 self.channel.send(peer, Step::Abort, encode_message(Kind::Abort, 0, [0; TAG_BYTES], &[]));
             }
@@ -246,13 +247,29 @@ impl<C: Channel> Session<C> {
     }
 
     pub(crate) fn send_message(&mut self, receiver: ServerId, step: Step, kind: Kind, body: &[u8]) {
+        self.send_with(C::send, receiver, step, kind, body);
+    }
+
+    /// Sends a dealing, which is useless once its layer is decided.
+    pub(crate) fn send_dealing(&mut self, receiver: ServerId, step: Step, body: &[u8]) {
+        self.send_with(C::send_dealing, receiver, step, Kind::Shares, body);
+    }
+
+    fn send_with(
+        &mut self,
+        send: fn(&C, ServerId, Step, Vec<u8>),
+        receiver: ServerId,
+        step: Step,
+        kind: Kind,
+        body: &[u8],
+    ) {
         let own_id = self.config.own_id;
         let salt: [u8; SALT_BYTES] = self.rng.random();
         let payload = encode_message(kind, self.inbox.get_sequence(), self.compute_tag(&salt), body);
         if receiver == own_id {
             self.inbox.insert_payload(own_id, &payload.into());
         } else {
-            self.channel.send(receiver, step, payload);
+            send(&self.channel, receiver, step, payload);
         }
     }
 

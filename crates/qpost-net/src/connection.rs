@@ -102,6 +102,13 @@ impl FrameSender {
     }
 }
 
+/// The end of a frame whose header was accepted.
+pub(crate) enum FrameEvent {
+    Complete(Topic, Bytes),
+    /// The sender has cancelled the frame with this topic and length.
+    Cancelled(Topic, usize),
+}
+
 /// The receiving half of a [`Connection`].
 pub struct FrameReceiver {
     cipher: Arc<StatelessTransportState>,
@@ -114,22 +121,28 @@ pub struct FrameReceiver {
 impl FrameReceiver {
     /// Returns the next frame. Cancel-safe. A frame above `max_bytes` is refused before it is allocated.
     pub async fn receive_frame(&mut self, max_bytes: usize) -> Result<Bytes, NetError> {
-        Ok(self.receive_topic_frame(limit_length(max_bytes)).await?.1)
+        loop {
+            if let FrameEvent::Complete(_, payload) = self.receive_topic_frame(limit_length(max_bytes)).await? {
+                return Ok(payload);
+            }
+        }
     }
 
     /// See [`FrameDecoder::pop_frame`] for `check_header`.
     pub(crate) async fn receive_topic_frame(
         &mut self,
         mut check_header: impl FnMut(Topic, usize) -> Result<bool, NetError>,
-    ) -> Result<(Topic, Bytes), NetError> {
+    ) -> Result<FrameEvent, NetError> {
         loop {
             // One read can hold thousands of frames, which must not starve other tasks.
             tokio::task::consume_budget().await;
-            if let Some(frame) = self.decoder.pop_frame(&mut check_header)? {
-                return Ok(frame);
+            if let Some((topic, payload)) = self.decoder.pop_frame(&mut check_header)? {
+                return Ok(FrameEvent::Complete(topic, payload));
             }
             let plaintext = self.receive_plaintext().await?;
-            self.decoder.push_plaintext(plaintext);
+            if let Some((topic, length)) = self.decoder.push_plaintext(plaintext) {
+                return Ok(FrameEvent::Cancelled(topic, length));
+            }
         }
     }
 

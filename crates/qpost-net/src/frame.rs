@@ -1,7 +1,8 @@
 //! Frames inside the plaintext of records.
 //!
 //! A record's plaintext is empty (a keep-alive), or a priority byte and then the next bytes of that priority's frame
-//! sequence. A frame is a varint length, a topic and the payload. Only the payload may span records.
+//! sequence. A frame is a varint length, a topic and the payload. Only the payload may span records. The highest bit of
+//! the priority byte states that the sender has cancelled that priority's incomplete frame.
 
 use std::collections::VecDeque;
 
@@ -30,10 +31,15 @@ const MAX_HEADER_BYTES: usize = 6;
 /// The memory that a queued frame is charged in addition to its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
+/// The bit of a priority byte that cancels the incomplete frame.
+const CANCELLATION_FLAG: u8 = 0x80;
+
 /// Frames of one priority keep their order, and overtake those of the priorities after it. The values are part of the
 /// wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
+    /// The frames of [`FrameClass::Control`], which keeps them within a quota. No other priority gets any of the rate while they wait.
+    Control = 5,
     /// Small transfers whose delay causes further ones.
     Urgent = 3,
     /// The default.
@@ -46,12 +52,40 @@ pub enum Priority {
     Bulk = 2,
 }
 
-pub(crate) const PRIORITIES: [Priority; 5] =
-    [Priority::Urgent, Priority::Normal, Priority::BelowNormal, Priority::Background, Priority::Bulk];
+pub(crate) const PRIORITIES: [Priority; 6] = [
+    Priority::Control,
+    Priority::Urgent,
+    Priority::Normal,
+    Priority::BelowNormal,
+    Priority::Background,
+    Priority::Bulk,
+];
+
+/// How a frame may deviate from the order of its priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameClass {
+    /// It keeps that order.
+    Ordinary,
+    /// Control frames of its topic overtake it, and [`Mesh::cancel_frames`](crate::Mesh::cancel_frames) removes it.
+    Cancellable,
+    /// A short frame that gets [`Priority::Control`]. It keeps its own priority if its receiver's quota is used, or if it would
+    /// overtake a frame of its topic that is not cancellable, or one of `preceding_topic`.
+    Control {
+        /// A topic of the same priority whose frames the receiver must get first.
+        preceding_topic: Option<Topic>,
+    },
+}
+
+impl FrameClass {
+    /// A control frame that depends on no other topic.
+    pub const CONTROL: Self = Self::Control { preceding_topic: None };
+}
 
 struct QueuedFrame {
-    /// `None` once the header is encoded.
-    header: Option<(u32, Topic)>,
+    topic: Topic,
+    is_cancellable: bool,
+    /// Whether the header is encoded.
+    is_started: bool,
     remaining: Bytes,
     push_time: Instant,
 }
@@ -61,18 +95,71 @@ struct QueuedFrame {
 pub(crate) struct FrameEncoder {
     queues: [VecDeque<QueuedFrame>; PRIORITIES.len()],
     queued_bytes: [usize; PRIORITIES.len()],
+    /// Whether the next record must cancel the peer's incomplete frame.
+    has_cancellation: [bool; PRIORITIES.len()],
+}
+
+/// Returns the most bytes of a plaintext of `priority`, up to `max_bytes`.
+fn limit_plaintext_bytes(priority: Priority, max_bytes: usize) -> usize {
+    max_bytes.min(if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES })
 }
 
 impl FrameEncoder {
     pub(crate) fn push_frame(&mut self, priority: Priority, topic: Topic, payload: Bytes) -> Result<(), NetError> {
+        self.push_classified_frame(priority, FrameClass::Ordinary, topic, payload)
+    }
+
+    /// Queues a frame at `priority`, whatever its `class` is.
+    pub(crate) fn push_classified_frame(
+        &mut self,
+        priority: Priority,
+        class: FrameClass,
+        topic: Topic,
+        payload: Bytes,
+    ) -> Result<(), NetError> {
         if payload.len() > MAX_FRAME_BYTES {
             return Err(NetError::Misuse("a payload exceeds MAX_FRAME_BYTES"));
         }
         self.queued_bytes[priority as usize] += payload.len() + FRAME_OVERHEAD_BYTES;
+        let is_cancellable = class == FrameClass::Cancellable;
         let frame =
-            QueuedFrame { header: Some((payload.len() as u32, topic)), remaining: payload, push_time: Instant::now() };
+            QueuedFrame { topic, is_cancellable, is_started: false, remaining: payload, push_time: Instant::now() };
         self.queues[priority as usize].push_back(frame);
         Ok(())
+    }
+
+    /// Returns whether a control frame of `topic` may overtake all frames of `priority`.
+    pub(crate) fn allows_overtaking(&self, priority: Priority, topic: Topic, preceding_topic: Option<Topic>) -> bool {
+        (self.queues[priority as usize].iter().rev())
+            .all(|frame| (frame.is_cancellable || frame.topic != topic) && Some(frame.topic) != preceding_topic)
+    }
+
+    /// Removes the cancellable frames of `topic` and `priority`. Returns their unsent payload bytes, or `None` if there were none.
+    pub(crate) fn cancel_frames(&mut self, priority: Priority, topic: Topic) -> Option<usize> {
+        let (index, mut cancelled_bytes) = (priority as usize, None);
+        self.queues[index].retain(|frame| {
+            let is_cancelled = frame.is_cancellable && frame.topic == topic;
+            if is_cancelled {
+                *cancelled_bytes.get_or_insert(0) += frame.remaining.len();
+                self.queued_bytes[index] -= frame.remaining.len() + FRAME_OVERHEAD_BYTES;
+                self.has_cancellation[index] |= frame.is_started;
+            }
+            !is_cancelled
+        });
+        cancelled_bytes
+    }
+
+    /// Returns the approximate length of the result of [`Self::pop_priority_plaintext`].
+    pub(crate) fn estimate_plaintext_bytes(&self, priority: Priority, max_bytes: usize) -> Option<usize> {
+        let max_bytes = limit_plaintext_bytes(priority, max_bytes);
+        let mut lengths = self.queues[priority as usize].iter().map(|frame| frame.remaining.len());
+        let mut byte_count = 1 + MAX_HEADER_BYTES + lengths.next()?;
+        while let Some(length) =
+            lengths.next().filter(|&length| length <= MAX_APPENDED_FRAME_BYTES && byte_count < max_bytes)
+        {
+            byte_count += MAX_HEADER_BYTES + length;
+        }
+        Some(byte_count.min(max_bytes))
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -96,16 +183,17 @@ impl FrameEncoder {
     /// Returns the plaintext of the next record of `priority`, or `None` if it has no frame queued. It has at most `max_bytes`,
     /// which must exceed a frame's header.
     pub(crate) fn pop_priority_plaintext(&mut self, priority: Priority, max_bytes: usize) -> Option<Vec<u8>> {
-        let max_bytes =
-            max_bytes.min(if priority == Priority::Normal { MAX_PLAINTEXT_BYTES } else { MAX_BULK_PLAINTEXT_BYTES });
+        let max_bytes = limit_plaintext_bytes(priority, max_bytes);
         let queue = Some(&mut self.queues[priority as usize]).filter(|queue| !queue.is_empty())?;
         let mut plaintext = Vec::with_capacity(self.queued_bytes[priority as usize].min(max_bytes) + TRAILER_BYTES);
-        plaintext.push(priority as u8);
+        let has_cancellation = std::mem::take(&mut self.has_cancellation[priority as usize]);
+        plaintext.push(priority as u8 | if has_cancellation { CANCELLATION_FLAG } else { 0 });
         while let Some(frame) = queue.front_mut().filter(|_| plaintext.len() + MAX_HEADER_BYTES <= max_bytes) {
             if plaintext.len() > 1 && frame.remaining.len() > MAX_APPENDED_FRAME_BYTES {
                 break;
             }
-            if let Some(header) = frame.header.take() {
+            if !std::mem::replace(&mut frame.is_started, true) {
+                let header = (frame.remaining.len() as u32, frame.topic);
                 plaintext = postcard::to_extend(&header, plaintext).expect("integers always serialize");
             }
             let chunk_bytes = frame.remaining.len().min(max_bytes - plaintext.len());
@@ -126,6 +214,7 @@ impl FrameEncoder {
 
 struct PartialFrame {
     topic: Topic,
+    length: usize,
     missing_bytes: usize,
     /// `None` if the frame is being discarded.
     payload: Option<Vec<u8>>,
@@ -147,10 +236,15 @@ pub(crate) struct FrameDecoder {
 }
 
 impl FrameDecoder {
-    /// Supplies the next plaintext, after [`Self::pop_frame`] returned `None`.
-    pub(crate) fn push_plaintext(&mut self, plaintext: Vec<u8>) {
+    /// Supplies the next plaintext, after [`Self::pop_frame`] returned `None`. Returns the topic and the length of the
+    /// incomplete frame that it cancels, unless that frame was being discarded.
+    pub(crate) fn push_plaintext(&mut self, plaintext: Vec<u8>) -> Option<(Topic, usize)> {
         (self.plaintext_bytes, self.input) = (plaintext.len(), plaintext.into());
-        self.priority_index = self.input.try_get_u8().unwrap_or(0).into();
+        let priority_byte = self.input.try_get_u8().unwrap_or(0);
+        self.priority_index = (priority_byte & !CANCELLATION_FLAG).into();
+        let partial_frame = self.partial_frames.get_mut(self.priority_index)?;
+        let cancelled = partial_frame.take_if(|_| priority_byte & CANCELLATION_FLAG != 0)?;
+        cancelled.payload.map(|_| (cancelled.topic, cancelled.length))
     }
 
     /// Returns the next complete frame. An error consumes nothing, so it repeats.
@@ -176,7 +270,8 @@ impl FrameDecoder {
                     if fills_record && payload.is_some() {
                         return Ok(Some((topic, std::mem::take(&mut self.input))));
                     }
-                    partial_frame.insert(PartialFrame { topic, missing_bytes: length as usize, payload })
+                    let length = length as usize;
+                    partial_frame.insert(PartialFrame { topic, length, missing_bytes: length, payload })
                 }
             };
             // Any other payload is copied, so that a small frame never keeps a large record alive.
@@ -237,6 +332,23 @@ mod tests {
     }
 
     #[test]
+    fn cancellation_ends_a_started_frame_and_keeps_all_others() {
+        let (mut encoder, mut decoder) = (FrameEncoder::default(), FrameDecoder::default());
+        let (cancellable, ordinary) = (FrameClass::Cancellable, FrameClass::Ordinary);
+        for (class, topic, length) in
+            [(cancellable, 1, 20_000), (ordinary, 1, 1), (cancellable, 2, 2), (cancellable, 1, 3)]
+        {
+            encoder.push_classified_frame(Priority::Bulk, class, topic, vec![7; length].into()).unwrap();
+        }
+        assert_eq!(transfer_record(&mut encoder, &mut decoder).unwrap(), []);
+        assert_eq!(encoder.cancel_frames(Priority::Bulk, 1), Some(20_000 + 5 - MAX_BULK_PLAINTEXT_BYTES + 3));
+        assert_eq!(decoder.push_plaintext(encoder.pop_plaintext().unwrap()), Some((1, 20_000)));
+        let frames = Vec::from_iter(std::iter::from_fn(|| decoder.pop_frame(limit_length(10)).unwrap()));
+        assert_eq!(frames, [(1, Bytes::from(vec![7])), (2, Bytes::from(vec![7; 2]))]);
+        assert_eq!((encoder.get_queued_bytes(), encoder.cancel_frames(Priority::Bulk, 1)), (0, None));
+    }
+
+    #[test]
     fn announced_length_allocates_nothing() {
         let mut decoder = FrameDecoder::default();
         decoder.push_plaintext(postcard::to_stdvec(&(0u8, MAX_FRAME_BYTES as u32, 0u8, [7u8; 10])).unwrap());
@@ -277,7 +389,8 @@ mod tests {
             encoder.push_frame(priority, 1, vec![1; length].into()).unwrap();
         }
         let partial_frame = postcard::to_stdvec(&(0u8, 20u32, 0u8, [1u8; 10])).unwrap();
-        let seeds = [vec![encoder.pop_plaintext().unwrap()], vec![partial_frame; 6]];
+        let cancellation = vec![partial_frame.clone(), vec![CANCELLATION_FLAG, 1, 0, 7]];
+        let seeds = [vec![encoder.pop_plaintext().unwrap()], vec![partial_frame; 6], cancellation];
         qpost_simulation::fuzz_values(&seeds, 5000, |plaintexts| {
             let mut decoder = FrameDecoder::default();
             for plaintext in plaintexts {

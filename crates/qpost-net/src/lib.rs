@@ -16,7 +16,7 @@ mod traffic;
 pub use connection::{Connection, FrameReceiver, FrameSender, InboundConnection, connect};
 pub use discovery::{connect_anonymously, discover_endpoint, discover_signer, sample_host_addresses};
 pub use error::{NetError, PeerFault};
-pub use frame::{MAX_FRAME_BYTES, Priority, Topic};
+pub use frame::{FrameClass, MAX_FRAME_BYTES, Priority, Topic};
 pub use handshake::{Credentials, MAX_HELLO_BYTES};
 pub use held_bytes::HeldBytes;
 pub use mesh::{Handler, Interceptor, Limits, MAX_LARGE_FRAMES, Mesh, Pacing, RELAY_TOPIC};

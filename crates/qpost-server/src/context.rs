@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use qpost_net::{Mesh, Traffic};
+use qpost_net::{FrameClass, Mesh, Traffic};
 use qpost_protocol::codec::encode;
 use qpost_protocol::lineage::Lineage;
 use qpost_protocol::parameters::Parameters;
@@ -132,10 +132,16 @@ impl Context {
     }
 
     /// Sends `payload`, and counts its bytes under `step`.
-    pub fn send_payload(
+    pub fn send_payload(&self, to: ServerId, topic: Topic, step: &'static str, payload: Vec<u8>) {
+        self.send_classified_payload(to, topic, topic.get_frame_class(), step, payload);
+    }
+
+    /// Like [`Self::send_payload`], with another `class` than that of `topic`.
+    pub fn send_classified_payload(
         &self,
         to: ServerId,
         topic: Topic,
+        class: FrameClass,
         step: &'static str,
         #[cfg_attr(not(feature = "lab"), expect(unused_mut))] mut payload: Vec<u8>,
     ) {
@@ -144,7 +150,7 @@ impl Context {
             self.observer.intercept_payload(to, step, &mut payload);
             *self.progress.lock().sent_bytes_by_step.entry(step).or_default() += payload.len() as u64;
         }
-        self.mesh.send_with_priority(to, topic.get_priority(), topic as u8, payload.into());
+        self.mesh.send_with_priority(to, topic.get_priority(), class, topic as u8, payload.into());
     }
 
     /// Sends `payload` to every connected server, including this one.

@@ -37,12 +37,12 @@ impl<A: Application> Engine<A> {
     }
 
     pub(super) fn send_message(&self, to: ServerId, message: &Message) {
-        self.mesh.send(to, self.config.topic, encode(message).into());
+        self.mesh.send_control(to, self.config.topic, encode(message).into());
     }
 
     fn multicast_message(&self, targets: &ServerSet, message: &Message) {
         let payload = Bytes::from(encode(message));
-        targets.iter().for_each(|to| self.mesh.send(to, self.config.topic, payload.clone()));
+        targets.iter().for_each(|to| self.mesh.send_control(to, self.config.topic, payload.clone()));
     }
 
     /// Publishes messages whose batch is durable.

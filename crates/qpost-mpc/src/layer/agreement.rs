@@ -95,6 +95,8 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, candidates.len()));
         wait.needs_leader = true;
         let result = self.wait_for_decision(session, &mut wait).await;
+        // The decision's receivers hold all the dealings that they need, and the other servers may use none.
+        session.channel.cancel_dealings();
         let late_servers = match &result {
             Ok(Some((decision, _))) => candidates.difference(&decision.receivers),
             Ok(None) => ServerSet::default(),
@@ -215,7 +217,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
                 body = id.sign_body(&session.config.keys.signing_key, Purpose::Dealing, &body);
                 self.relay_endpoint.sent_dealings.insert(receiver, body.clone());
             }
-            session.send_message(receiver, plan.step, Kind::Shares, &body);
+            session.send_dealing(receiver, plan.step, &body);
         }
     }
 

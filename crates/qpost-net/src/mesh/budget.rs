@@ -61,10 +61,16 @@ impl ReceiveBudget {
         has_room
     }
 
+    /// Removes the charge of an incomplete frame, if it has one.
+    pub fn take_charge(&mut self, topic: Topic, length: usize) -> Option<Charge> {
+        let index = self.charges.iter().position(|(header, _)| *header == (topic, length))?;
+        Some(self.charges.swap_remove(index).1)
+    }
+
     /// Returns the `payload` of a complete frame, with its charge if it has one.
     pub fn finish_frame(&mut self, topic: Topic, payload: Bytes) -> Bytes {
-        match self.charges.iter().position(|(header, _)| *header == (topic, payload.len())) {
-            Some(index) => self.charges.swap_remove(index).1.attach_payload(payload),
+        match self.take_charge(topic, payload.len()) {
+            Some(charge) => charge.attach_payload(payload),
             None => payload,
         }
     }

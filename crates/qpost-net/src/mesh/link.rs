@@ -15,6 +15,7 @@ use super::overload::get_max_queue_delay;
 use super::probe::get_check_interval;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
+use crate::connection::FrameEvent;
 use crate::frame::Priority;
 use crate::record::RecordWriter;
 use crate::recovery::{Recovery, Route};
@@ -61,7 +62,7 @@ pub(super) async fn run_link(
 }
 
 /// Each priority waits for the pacer on its own, so that a bulk record that is held back delays no normal one. Pings and
-/// their answers do not wait.
+/// their answers do not wait. A frame stays in the queue until its record may leave, so that it can be cancelled until then.
 async fn write_frames(
     shared: &Shared,
     peer: ServerId,
@@ -90,11 +91,29 @@ async fn write_frames(
     };
     let write_records = |priority| async move {
         loop {
-            let (plaintext, later_bytes) =
-                queue.wait_for_plaintext(priority, || shared.pacer.get_max_record_bytes()).await;
-            recovery.liveness.wait_until_responsive().await;
-            shared.pacer.wait_for_turn(peer, priority, plaintext.len(), later_bytes).await;
-            write_record(plaintext).await?;
+            let was_cancelled = queue.wait_for_cancellation(priority);
+            let wait_for_turn = async {
+                let (record_bytes, later_bytes) =
+                    queue.wait_for_frames(priority, || shared.pacer.get_max_record_bytes()).await;
+                recovery.liveness.wait_until_responsive().await;
+                shared.pacer.wait_for_turn(peer, priority, record_bytes, later_bytes).await;
+                record_bytes
+            };
+            let paced_bytes = tokio::select! {
+                biased;
+                () = was_cancelled => continue,
+                record_bytes = wait_for_turn => record_bytes,
+            };
+            // No frame may overtake a control frame. Their own task still waits for the pacer, which thus counts them.
+            while priority != Priority::Control
+                && let Some(plaintext) = queue.pop_plaintext(Priority::Control, usize::MAX)
+            {
+                write_record(plaintext).await?;
+            }
+            if let Some(plaintext) = queue.pop_plaintext(priority, shared.pacer.get_max_record_bytes()) {
+                shared.pacer.add_unpaced_bytes(plaintext.len().saturating_sub(paced_bytes));
+                write_record(plaintext).await?;
+            }
         }
     };
     let write_probes = async {
@@ -111,6 +130,7 @@ async fn write_frames(
     tokio::select! {
         biased;
         result = write_probes => result,
+        result = write_records(Priority::Control) => result,
         result = write_records(Priority::Urgent) => result,
         result = write_records(Priority::Normal) => result,
         result = write_records(Priority::BelowNormal) => result,
@@ -146,18 +166,22 @@ async fn read_frames(shared: Arc<Shared>, peer: ServerId, mut receiver: FrameRec
             }
             Ok(false)
         };
-        match receiver.receive_topic_frame(check_header).await {
-            Ok((topic, payload)) => {
-                if large_header.take_if(|header| *header == (topic, payload.len())).is_some() {
-                    shared.large_frames.lock().finish_frame(peer);
-                }
-                shared.traffic.get_topic_counters(topic).add_received(payload.len());
-                match topic {
-                    RELAY_TOPIC => shared.handle_relay_frame(peer, &payload),
-                    _ => (shared.handler)(peer, topic, budget.finish_frame(topic, payload)),
-                }
-            }
+        let (topic, length, payload) = match receiver.receive_topic_frame(check_header).await {
+            Ok(FrameEvent::Complete(topic, payload)) => (topic, payload.len(), Some(payload)),
+            Ok(FrameEvent::Cancelled(topic, length)) => (topic, length, None),
             Err(error) => return error,
+        };
+        if large_header.take_if(|header| *header == (topic, length)).is_some() {
+            shared.large_frames.lock().finish_frame(peer);
+        }
+        let Some(payload) = payload else {
+            budget.take_charge(topic, length);
+            continue;
+        };
+        shared.traffic.get_topic_counters(topic).add_received(length);
+        match topic {
+            RELAY_TOPIC => shared.handle_relay_frame(peer, &payload),
+            _ => (shared.handler)(peer, topic, budget.finish_frame(topic, payload)),
         }
     }
 }

@@ -34,10 +34,11 @@ use self::pacer::Pacer;
 pub use self::pacer::Pacing;
 use self::peer::{Path, Peer};
 use self::probe::Probes;
+use self::queue::Frame;
 pub use self::relay::RELAY_TOPIC;
 use self::relay::Relaying;
 use self::tunnel::Tunnels;
-use crate::frame::Priority;
+use crate::frame::{FrameClass, Priority};
 use crate::traffic::Meter;
 use crate::{Credentials, InboundConnection, NetError, Topic, Traffic};
 
@@ -46,6 +47,8 @@ const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_DIALS: usize = 64;
 const INBOUND_QUEUE_LENGTH: usize = 256;
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 4;
+/// The part of the pacing rate that the control frames for all peers may use. Each peer has an equal quota.
+const CONTROL_RATE_FRACTION: f64 = 0.5;
 
 /// Receives each frame with its sender and topic. It runs on the connection's task and must not block. It may call the
 /// mesh, but a [`Mesh`] that it owns is never dropped.
@@ -56,8 +59,8 @@ pub type Interceptor = Arc<dyn Fn(ServerId, Topic, Bytes) -> Bytes + Send + Sync
 
 /// Keeps one connection to every peer. Dropping the last clone ends all tasks and connections.
 ///
-/// Within one connection, frames of one priority arrive in order and without gaps. Frames within the receiver's
-/// [`Limits`] are lost only together with their connection.
+/// Within one connection, frames of one priority arrive in order and without gaps, except as their [`FrameClass`] allows. Frames
+/// within the receiver's [`Limits`] are lost only together with their connection, or if they are cancelled.
 #[derive(Clone)]
 pub struct Mesh(Arc<MeshOwner>);
 
@@ -139,24 +142,25 @@ impl Shared {
         is_permitted
     }
 
-    fn enqueue_frame(&self, peers: &PeerTable, to: ServerId, priority: Priority, topic: Topic, mut payload: Bytes) {
-        let Some(peer) = peers.get(&to) else { return };
+    fn enqueue_frame(&self, peers: &PeerTable, to: ServerId, mut frame: Frame) {
+        let (Some(peer), topic) = (peers.get(&to), frame.topic) else { return };
         if let Some(intercept_frame) = &*self.interceptor.read() {
-            payload = intercept_frame(to, topic, payload);
+            frame.payload = intercept_frame(to, topic, frame.payload);
         }
-        let (payload_bytes, limits) = (payload.len(), self.limits.read());
-        let Some(queued_bytes) = peer.queue.push_frame(priority, topic, payload, limits.queue_bytes) else { return };
+        let control_rate = self.pacer.get_rate().map(|rate| CONTROL_RATE_FRACTION * rate as f64 / peers.len() as f64);
+        let (payload_bytes, limits) = (frame.payload.len(), self.limits.read());
+        let Some(queued_bytes) = peer.queue.push_frame(frame, limits.queue_bytes, control_rate) else { return };
         self.traffic.get_topic_counters(topic).add_sent(payload_bytes);
         if queued_bytes > limits.queue_bytes {
             limit_queue_pool(peers, &limits);
         }
     }
 
-    fn send_frame(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
+    fn send_frame(&self, to: ServerId, frame: Frame) {
         if to == self.own_id {
-            (self.handler)(to, topic, payload);
+            (self.handler)(to, frame.topic, frame.payload);
         } else {
-            self.enqueue_frame(&self.peers.read(), to, priority, topic, payload);
+            self.enqueue_frame(&self.peers.read(), to, frame);
         }
     }
 }
@@ -312,25 +316,44 @@ impl Mesh {
     /// Queues a frame, or drops it if `to` is not connected. Never blocks. A frame to this server calls the handler
     /// directly. A payload above [`MAX_FRAME_BYTES`](crate::MAX_FRAME_BYTES) closes the connection.
     pub fn send(&self, to: ServerId, topic: Topic, payload: Bytes) {
-        self.0.shared.send_frame(to, Priority::Normal, topic, payload);
+        self.0.shared.send_frame(to, Frame::new(Priority::Normal, topic, payload));
     }
 
     /// Like [`Self::send`], with the lowest priority.
     pub fn send_bulk(&self, to: ServerId, topic: Topic, payload: Bytes) {
-        self.0.shared.send_frame(to, Priority::Bulk, topic, payload);
+        self.0.shared.send_frame(to, Frame::new(Priority::Bulk, topic, payload));
     }
 
     /// Like [`Self::send`], but the frame gets only a small part of the rate while one of a higher priority waits.
-    pub fn send_with_priority(&self, to: ServerId, priority: Priority, topic: Topic, payload: Bytes) {
-        self.0.shared.send_frame(to, priority, topic, payload);
+    pub fn send_with_priority(
+        &self,
+        to: ServerId,
+        priority: Priority,
+        class: FrameClass,
+        topic: Topic,
+        payload: Bytes,
+    ) {
+        self.0.shared.send_frame(to, Frame { priority, class, topic, payload });
     }
 
-    /// Sends a frame to all connected peers and to this server.
+    /// Like [`Self::send`], with [`FrameClass::CONTROL`].
+    pub fn send_control(&self, to: ServerId, topic: Topic, payload: Bytes) {
+        self.send_with_priority(to, Priority::Normal, FrameClass::CONTROL, topic, payload);
+    }
+
+    /// Removes all frames of `topic` and [`FrameClass::Cancellable`] that are not completely written. No receiver gets one of them
+    /// after a frame that is sent later. Returns their unsent payload bytes.
+    pub fn cancel_frames(&self, topic: Topic) -> usize {
+        self.0.shared.peers.read().values().map(|peer| peer.queue.cancel_frames(topic)).sum()
+    }
+
+    /// Sends a frame of [`FrameClass::CONTROL`] to all connected peers and to this server.
     pub fn broadcast(&self, topic: Topic, payload: Bytes) {
         let shared = &self.0.shared;
         let peers = shared.peers.read();
         for &to in peers.keys() {
-            shared.enqueue_frame(&peers, to, Priority::Normal, topic, payload.clone());
+            let frame = Frame::new(Priority::Normal, topic, payload.clone());
+            shared.enqueue_frame(&peers, to, Frame { class: FrameClass::CONTROL, ..frame });
         }
         drop(peers);
         (shared.handler)(shared.own_id, topic, payload);

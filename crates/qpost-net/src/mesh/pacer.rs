@@ -4,6 +4,7 @@
 //! all, the uplink's queue overflows, and the step waits for retransmission timeouts. The pacer releases the records at
 //! the uplink's rate instead. Each server starts with its own successor, so that receivers get an even inflow too.
 //! Higher priorities go first, but leave each lower one a part of the rate, so that late shuffles cannot starve the polls.
+//! Control records leave no such part, since their quota bounds them.
 //!
 //! That inflow has the senders' rate, which would overflow the queue of a slower downlink. A record that waited behind b
 //! bytes has about b bytes from other senders ahead of it at its receiver, so it also waits for b bytes at that rate. The
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::frame::{PRIORITIES, Priority};
 
 /// The headers of the record, TCP and IP, and the acknowledgement of a record in the other direction.
-const RECORD_OVERHEAD_BYTES: usize = 130;
+pub(super) const RECORD_OVERHEAD_BYTES: usize = 130;
 /// How far the writes may run ahead of the rate, in addition to the interval between the wakeups of the thread.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// How far the writes to a peer may run ahead of that peer's rate.
@@ -80,37 +81,44 @@ struct PacerState {
     classes: [Class; PRIORITIES.len()],
     /// The sum over all waiters.
     queued_bytes: usize,
+    /// The bytes that have left without a turn since the latest release.
+    unpaced_bytes: usize,
     /// The highest factor on the declared rate. `None` is no limit.
     max_rate_factor: Option<f64>,
 }
 
 impl PacerState {
     /// Releases the first waiter of one priority after that priority's cursor, in cyclic order, and moves the cursor to it.
-    /// That is the highest priority, unless a lower one has credit. Returns its record's bytes.
+    /// That is the highest priority, unless a lower one has credit. Returns the bytes that the link must carry.
     fn release_waiter(&mut self, cursors: &mut [ServerId; PRIORITIES.len()]) -> Option<usize> {
         let indices = PRIORITIES.into_iter().map(|priority| priority as usize);
         let mut waiting_indices = indices.filter(|&index| !self.classes[index].waiters.is_empty());
         let first_index = waiting_indices.next()?;
-        let index = waiting_indices.find(|&index| self.classes[index].credit_bytes > 0).unwrap_or(first_index);
+        let is_control = first_index == Priority::Control as usize;
+        let index =
+            waiting_indices.find(|&index| !is_control && self.classes[index].credit_bytes > 0).unwrap_or(first_index);
         let (Class { released, waiters, .. }, cursor) = (&mut self.classes[index], &mut cursors[index]);
         let mut later_peers = waiters.range(*cursor..).filter(|&(peer, _)| peer != cursor);
         *cursor = *later_peers.next().or(waiters.first_key_value())?.0;
         let waiter = waiters.remove(cursor)?;
         self.queued_bytes -= waiter.queued_bytes;
-        _ = waiter.release.send(*released);
+        if waiter.release.send(*released).is_err() {
+            // Its frames were cancelled, or its connection has ended.
+            return Some(0);
+        }
         released.record_count += 1;
         released.byte_count += waiter.record_bytes as u64;
         let record_bytes = waiter.record_bytes as i64;
-        if index == first_index {
+        if index != first_index {
+            self.classes[index].credit_bytes -= PRIORITY_RATIO * record_bytes;
+        } else if !is_control {
             for (other_index, class) in self.classes.iter_mut().enumerate() {
                 let is_overtaken = other_index != index && !class.waiters.is_empty();
                 class.credit_bytes =
                     if is_overtaken { class.credit_bytes + record_bytes } else { class.credit_bytes.min(0) };
             }
-        } else {
-            self.classes[index].credit_bytes -= PRIORITY_RATIO * record_bytes;
         }
-        Some(waiter.record_bytes)
+        Some(waiter.record_bytes + std::mem::take(&mut self.unpaced_bytes))
     }
 
     /// Returns the factor on the rate with which the queued bytes would take [`Pacing::max_delay`].
@@ -147,6 +155,17 @@ impl Pacer {
     pub(super) fn estimate_duration(&self, byte_count: usize) -> Duration {
         let get_duration = |pacing: Pacing| Duration::from_secs_f64(byte_count as f64 / pacing.bytes_per_second as f64);
         self.state.lock().pacing.map_or(Duration::ZERO, get_duration)
+    }
+
+    /// Returns the rate in bytes per second, or `None` without pacing.
+    pub(super) fn get_rate(&self) -> Option<u64> {
+        Some(self.state.lock().pacing?.bytes_per_second)
+    }
+
+    /// Counts the frames that have joined a record while it waited for its turn.
+    pub(super) fn add_unpaced_bytes(&self, byte_count: usize) {
+        let state = &mut *self.state.lock();
+        state.unpaced_bytes += state.pacing.map_or(0, |_| byte_count);
     }
 
     /// Returns the most bytes of a record's plaintext.
@@ -192,7 +211,7 @@ impl Pacer {
                 return;
             }
             let queued_bytes = if priority == Priority::Bulk { 0 } else { record_bytes + later_bytes };
-            // The waiter of a closed connection may still be there.
+            // The waiter of a closed connection or of cancelled frames may still be there.
             let replaced =
                 state.classes[priority as usize].waiters.insert(peer, Waiter { record_bytes, queued_bytes, release });
             state.queued_bytes = state.queued_bytes + queued_bytes - replaced.map_or(0, |waiter| waiter.queued_bytes);

@@ -8,16 +8,58 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::pacer::RECORD_OVERHEAD_BYTES;
 use super::peer::Path;
-use crate::frame::{FrameEncoder, PRIORITIES, Priority};
+use crate::frame::{FrameClass, FrameEncoder, PRIORITIES, Priority};
 use crate::recovery::Recovery;
 use crate::{NetError, Topic};
+
+/// How far the control frames for one peer may run ahead of their rate.
+const CONTROL_BURST_BYTES: f64 = 32_768.0;
+
+/// A frame for one peer.
+pub(super) struct Frame {
+    pub priority: Priority,
+    pub class: FrameClass,
+    pub topic: Topic,
+    pub payload: Bytes,
+}
+
+impl Frame {
+    /// Returns a frame of [`FrameClass::Ordinary`].
+    pub fn new(priority: Priority, topic: Topic, payload: Bytes) -> Self {
+        Self { priority, class: FrameClass::Ordinary, topic, payload }
+    }
+}
+
+/// A token bucket for the control frames of one connection. A peer can request some of them, and must not starve the others.
+#[derive(Default)]
+struct ControlQuota {
+    used_bytes: f64,
+    update_time: Option<Instant>,
+}
+
+impl ControlQuota {
+    /// Uses the quota for a frame of `payload_bytes`, if it has room. `bytes_per_second` is `None` without pacing.
+    fn use_bytes(&mut self, payload_bytes: usize, bytes_per_second: Option<f64>) -> bool {
+        let elapsed = self.update_time.replace(Instant::now()).map_or(0.0, |time| time.elapsed().as_secs_f64());
+        self.used_bytes = bytes_per_second.map_or(0.0, |rate| (self.used_bytes - elapsed * rate).max(0.0));
+        let used_bytes = self.used_bytes + (payload_bytes + RECORD_OVERHEAD_BYTES) as f64;
+        let has_room = used_bytes <= CONTROL_BURST_BYTES;
+        if has_room {
+            self.used_bytes = used_bytes;
+        }
+        has_room
+    }
+}
 
 #[derive(Default)]
 pub(super) struct SendQueue {
     state: Mutex<QueueState>,
     /// Indexed by priority.
     has_work: [Notify; PRIORITIES.len()],
+    /// Indexed by priority.
+    has_cancelled: [Notify; PRIORITIES.len()],
     has_failed: Notify,
 }
 
@@ -33,6 +75,7 @@ struct QueueState {
     /// `None` while the peer is disconnected.
     connection: Option<Established>,
     encoder: FrameEncoder,
+    control_quota: ControlQuota,
     /// When the queue last rose above its allowance.
     excess_start: Option<Instant>,
     /// By priority, when the first frame of the record that is being written was queued.
@@ -80,25 +123,41 @@ impl SendQueue {
     }
 
     /// Returns the queued bytes, or `None` if the frame was dropped. An oversized frame fails the connection.
-    pub(super) fn push_frame(
-        &self,
-        priority: Priority,
-        topic: Topic,
-        payload: Bytes,
-        allowance_bytes: usize,
-    ) -> Option<usize> {
+    /// `control_rate` is the bytes per second of [`Priority::Control`], or `None` for no limit.
+    pub(super) fn push_frame(&self, frame: Frame, allowance_bytes: usize, control_rate: Option<f64>) -> Option<usize> {
+        let Frame { mut priority, class, topic, payload } = frame;
         let mut state = self.state.lock();
         state.connection.as_ref()?;
         if state.encoder.get_queued_bytes() <= allowance_bytes {
             state.excess_start = None;
         }
-        if let Err(error) = state.encoder.push_frame(priority, topic, payload) {
+        if let FrameClass::Control { preceding_topic } = class
+            && state.encoder.allows_overtaking(priority, topic, preceding_topic)
+            && state.control_quota.use_bytes(payload.len(), control_rate)
+        {
+            priority = Priority::Control;
+        }
+        if let Err(error) = state.encoder.push_classified_frame(priority, class, topic, payload) {
             drop(state);
             self.fail_connection(error);
             return None;
         }
         self.has_work[priority as usize].notify_one();
         Some(state.encoder.get_queued_bytes())
+    }
+
+    /// Removes the cancellable frames of `topic`, and returns their unsent payload bytes.
+    pub(super) fn cancel_frames(&self, topic: Topic) -> usize {
+        let encoder = &mut self.state.lock().encoder;
+        let cancel_priority = |priority| {
+            encoder.cancel_frames(priority, topic).inspect(|_| self.has_cancelled[priority as usize].notify_waiters())
+        };
+        PRIORITIES.into_iter().filter_map(cancel_priority).sum()
+    }
+
+    /// Completes at the first cancellation of a frame of `priority` after this call.
+    pub(super) fn wait_for_cancellation(&self, priority: Priority) -> impl Future<Output = ()> {
+        self.has_cancelled[priority as usize].notified()
     }
 
     /// Discards all frames and ends the connection, so that no gap arises.
@@ -112,22 +171,27 @@ impl SendQueue {
         self.has_work[Priority::Normal as usize].notify_one();
     }
 
-    /// Returns the plaintext of the next record of `priority`, of at most `get_max_bytes`, and the bytes of that priority behind it.
-    pub(super) async fn wait_for_plaintext(
+    /// Waits until `priority` has a record to send. Returns its length, of at most `get_max_bytes`, and the bytes behind it.
+    pub(super) async fn wait_for_frames(
         &self,
         priority: Priority,
         get_max_bytes: impl Fn() -> usize,
-    ) -> (Vec<u8>, usize) {
+    ) -> (usize, usize) {
         self.wait_for_state(&self.has_work[priority as usize], |state| {
             state.record_push_times[priority as usize] = state.encoder.get_first_push_time(priority);
-            let keep_alive =
-                (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
-            Some((
-                state.encoder.pop_priority_plaintext(priority, get_max_bytes()).or(keep_alive)?,
-                state.encoder.get_priority_bytes(priority),
-            ))
+            let keep_alive_bytes = (priority == Priority::Normal && state.needs_keep_alive).then_some(0);
+            let record_bytes =
+                state.encoder.estimate_plaintext_bytes(priority, get_max_bytes()).or(keep_alive_bytes)?;
+            Some((record_bytes, state.encoder.get_priority_bytes(priority).saturating_sub(record_bytes)))
         })
         .await
+    }
+
+    /// Returns the plaintext of the next record of `priority`, of at most `max_bytes`.
+    pub(super) fn pop_plaintext(&self, priority: Priority, max_bytes: usize) -> Option<Vec<u8>> {
+        let state = &mut *self.state.lock();
+        let keep_alive = (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
+        state.encoder.pop_priority_plaintext(priority, max_bytes).or(keep_alive)
     }
 
     pub(super) async fn wait_for_failure(&self) -> NetError {

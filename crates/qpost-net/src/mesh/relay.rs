@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::overload::{OverloadDetector, PulledCopy};
+use super::queue::Frame;
 use super::tunnel::{TunnelKey, accept_tunnel};
 use crate::Topic;
 use crate::frame::Priority;
@@ -125,7 +126,11 @@ impl Shared {
     }
 
     fn send_relay_frame(&self, to: ServerId, frame: &RelayFrame) {
-        self.enqueue_frame(&self.peers.read(), to, Priority::Normal, RELAY_TOPIC, codec::encode(frame).into());
+        self.enqueue_frame(
+            &self.peers.read(),
+            to,
+            Frame::new(Priority::Normal, RELAY_TOPIC, codec::encode(frame).into()),
+        );
     }
 
     pub(super) fn pull_records(&self, peer: ServerId) {

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod control;
 mod flooding;
 mod inbound;
 mod listener;

@@ -1,15 +1,54 @@
 //! The connection between the multi-party computation and the mesh.
 
 use qpost_mpc::{Channel, Event, Step};
+use qpost_net::FrameClass;
 use qpost_protocol::{ServerId, ServerSet};
 use tokio::sync::watch;
 
 use super::Attempt;
-use super::inbox::MessageKind;
-use crate::transport::TrafficSample;
+use super::inbox::{MessageKind, encode_message};
+use crate::transport::{Topic, TrafficSample};
 
 /// The part of its rate above which a link counts as busy.
 const CONGESTED_UTILIZATION: f64 = 0.25;
+/// The longest message of a computation that is a control frame. It covers a decision among 2,000 servers.
+const MAX_CONTROL_PAYLOAD_BYTES: usize = 1 << 10;
+
+/// Returns the class of a message that is no dealing. All such messages of `topic` thus keep their order.
+pub(super) fn select_frame_class(topic: Topic, kind: MessageKind, payload: &[u8]) -> FrameClass {
+    match kind {
+        MessageKind::Ready => FrameClass::Control { preceding_topic: topic.get_input_topic().map(|input| input as u8) },
+        MessageKind::Computation if payload.len() > MAX_CONTROL_PAYLOAD_BYTES => FrameClass::Ordinary,
+        _ => FrameClass::CONTROL,
+    }
+}
+
+impl Attempt<'_> {
+    pub(super) fn send_classified_message(
+        &self,
+        to: ServerId,
+        step: &'static str,
+        kind: MessageKind,
+        class: FrameClass,
+        payload: &[u8],
+    ) {
+        self.context.send_classified_payload(
+            to,
+            self.driver.topic,
+            class,
+            step,
+            encode_message(self.id, kind, payload),
+        );
+    }
+
+    /// Removes the unsent dealings from the queues. That must precede an abort and the entry into the next attempt, which
+    /// would overtake them: a receiver takes a later dealing as the return of its sender.
+    pub(super) fn cancel_dealings(&self) {
+        if let byte_count @ 1.. = self.context.mesh.cancel_frames(self.driver.topic as u8) {
+            tracing::debug!(topic = ?self.driver.topic, round = self.id.round, byte_count, "cancelled unsent dealings");
+        }
+    }
+}
 
 /// Carries the computation messages of one attempt.
 pub struct AttemptChannel<'a> {
@@ -56,6 +95,15 @@ impl<'a> AttemptChannel<'a> {
 impl Channel for AttemptChannel<'_> {
     fn send(&self, to: ServerId, step: Step, payload: Vec<u8>) {
         self.attempt.send_message(to, step.get_name(), MessageKind::Computation, &payload);
+    }
+
+    fn send_dealing(&self, to: ServerId, step: Step, payload: Vec<u8>) {
+        let (kind, class) = (MessageKind::Computation, FrameClass::Cancellable);
+        self.attempt.send_classified_message(to, step.get_name(), kind, class, &payload);
+    }
+
+    fn cancel_dealings(&self) {
+        self.attempt.cancel_dealings();
     }
 
     fn pull(&self, from: ServerId) {

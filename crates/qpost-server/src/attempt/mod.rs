@@ -27,11 +27,12 @@ use qpost_protocol::schedule::Timeouts;
 use qpost_protocol::{Round, ServerId, ServerSet};
 use tokio::time::{Instant, sleep_until};
 
+use self::channel::select_frame_class;
 pub use self::driver::{AttemptOutcome, AttemptPipeline, run_attempts, wait_for_due_attempt};
 pub use self::evidence::{EvidenceStore, run_accusations};
 pub use self::history::{AttemptHistory, AttemptTrace, Pipeline, StepWait};
+use self::inbox::MessageKind;
 pub use self::inbox::{AttemptId, AttemptInbox};
-use self::inbox::{MessageKind, encode_message};
 pub use self::manifest::Manifest;
 pub use self::session::AttemptSession;
 pub use self::thread::run_on_thread;
@@ -158,6 +159,7 @@ pub struct Attempt<'a> {
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
+        self.cancel_dealings();
         self.driver.inbox.set_active_attempt(None);
         let trace = self.trace.get_mut().clone();
         self.context.observer.observe_event(&ServerEvent::AttemptEnded(trace.clone()));
@@ -277,7 +279,7 @@ impl<'a> Attempt<'a> {
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {
-        self.context.send_payload(to, self.driver.topic, step, encode_message(self.id, kind, payload));
+        self.send_classified_message(to, step, kind, select_frame_class(self.driver.topic, kind, payload), payload);
     }
 
     fn record_wait(&self, step: &str, duration: Duration, late_servers: &ServerSet) {

@@ -1,6 +1,6 @@
 //! The topics of the mesh.
 
-use qpost_net::Priority;
+use qpost_net::{FrameClass, Priority};
 
 /// The kinds of message between servers. The values are part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,21 @@ impl Topic {
             Self::Rows => Priority::BelowNormal,
             Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
             _ => Priority::Normal,
+        }
+    }
+
+    /// Returns the class of the topic's messages. Those of an attempt have their own classes.
+    pub fn get_frame_class(self) -> FrameClass {
+        if self == Self::Held { FrameClass::CONTROL } else { FrameClass::Ordinary }
+    }
+
+    /// Returns the topic of the batches that a server sends before it enters an attempt of this topic. A receiver that has seen
+    /// the entry relies on having the batch.
+    pub fn get_input_topic(self) -> Option<Self> {
+        match self {
+            Self::Round => Some(Self::Forward),
+            Self::Poll => Some(Self::Fetch),
+            _ => None,
         }
     }
 }
