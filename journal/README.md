@@ -19,6 +19,7 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 
 ## Cost and scale
 
+- [Where the time goes](where-time-goes.md)
 - [Roofline of a round](roofline.md)
 - [Runs on separate machines after the cost changes](large-runs.md)
 - [The cost of a round against 0.3.0](cost-against-0.3.0.md)
