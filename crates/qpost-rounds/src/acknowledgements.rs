@@ -164,6 +164,11 @@ impl AcknowledgementSet {
         self.iter_answers().filter(is_refused).count() > self.sizes.member_count - self.sizes.save_count
     }
 
+    /// Returns whether the members that have refused the submission suffice to prevent the saving.
+    pub fn is_refused(&self) -> bool {
+        self.count_answers() - self.count_acknowledgements() > self.sizes.member_count - self.sizes.save_count
+    }
+
     /// Returns whether the client should move to its next committee.
     pub fn is_committee_failing(&self) -> bool {
         !self.is_saved()

@@ -600,6 +600,9 @@ impl RoundLoop {
             }
             return;
         }
+        if self.acknowledgements.as_ref().is_some_and(AcknowledgementSet::is_refused) {
+            return;
+        }
         // Plain shares cannot save it. A completion must start within this round.
         let completion_time = self.get_round_fraction(round) + timeout / 2.0;
         self.send_frames(relay.add_spare_gateways(completion_time >= 1.0));

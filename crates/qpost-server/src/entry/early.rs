@@ -18,7 +18,7 @@ async fn forward_round(entry: &Entry, round: Round) {
     if is_idle && context.get_round() == round {
         forward_pieces(entry, &view, round);
         context.sleep_until_round_time(round, EARLY_REQUEST_TIME).await;
-        reconstruct_forwarded_pieces(entry, &view, round).await;
+        reconstruct_forwarded_pieces(entry, &view, round).await.request_unopened(entry, &view.state, round);
     }
     context.sleep_until_round_time(round, 1.0).await;
 }

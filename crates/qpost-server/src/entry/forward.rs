@@ -2,8 +2,8 @@
 //!
 //! Of the deadline's own round, a member lists the submissions that it has saved, and only the gateway
 //! sends a holder its part. Pieces follow on request. Of older pending submissions, every member sends
-//! its pieces at each deadline, so key holders write nothing to disk. If a commit has omitted one, a member sends
-//! the pieces of its whole graded share.
+//! its pieces at each deadline, so key holders write nothing to disk. If a commit has omitted one, a key holder that cannot
+//! open it requests the pieces of the whole graded share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,12 +12,12 @@ use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::decode;
 use qpost_protocol::epoch::{COMMITTEE_CHOICES, Epoch, ServedClients};
 use qpost_protocol::submission::{Grade, SubmissionUpload, get_part_length, get_piece_length};
-use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ClientId, ClientSet, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
 use super::backoff::select_due_submissions;
-use super::grades::get_due_grade;
+use super::grades::{GradeRequests, is_omitted};
 use super::priority::sort_by_priority;
 use super::store::SavedShare;
 use crate::inputs::{SubmissionWindow, encode_batch};
@@ -75,8 +75,14 @@ impl Batch {
     }
 }
 
-/// A round, and for each epoch the clients whose pieces a key holder needs.
-pub(super) type PieceRequest = (Round, BTreeMap<u64, ServedClients>);
+/// A key holder's request to a member.
+#[derive(Serialize, Deserialize)]
+pub(super) enum PieceRequest {
+    /// A round, and for each epoch the clients whose plain pieces it needs at once.
+    Plain(Round, BTreeMap<u64, ServedClients>),
+    /// The omitted submissions whose graded pieces it needs in later batches.
+    Graded(SubmissionSet),
+}
 
 type SavedShares = BTreeMap<ClientId, Arc<SavedShare>>;
 
@@ -222,6 +228,7 @@ pub(super) struct SentBatches {
     content: (Round, u64, Vec<SubmissionId>, Omissions),
     /// The key holders that have been connected since they were sent theirs.
     pub receivers: ServerSet,
+    grade_requests: GradeRequests,
 }
 
 /// Forwards the pending submissions in the window of `round` to the key holders that do not have them yet.
@@ -234,8 +241,10 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let (shares, outside): (ShareList, ShareList) =
         shares.into_iter().partition(|(id, saved)| id.round > round || window.contains_round(saved.epoch, id.round));
     let (mut due, mut deferred_clients) = select_due_submissions(shares, round);
-    let find_piece_grade =
-        |id: SubmissionId, saved: &SavedShare| (id.round < round).then(|| get_due_grade(&view.state, id, saved));
+    // The batch of any key holder must have room for the graded pieces.
+    let find_piece_grade = |id: SubmissionId, saved: &SavedShare| {
+        (id.round < round).then(|| if is_omitted(&view.state, id) { saved.share.get_grade() } else { 1 })
+    };
     let excess = split_off_excess(&view.state, round, &mut due, |saved, id, costs| match find_piece_grade(id, saved) {
         Some(1) => costs.piece_bytes,
         Some(grade) => usize::from(grade) * costs.piece_bytes + costs.header_bytes,
@@ -245,29 +254,46 @@ pub fn forward_pieces(entry: &Entry, view: &LedgerView, round: Round) {
     let window = if excess.is_empty() { (!outside.is_empty()).then_some(window) } else { Some(Default::default()) };
     let omissions = (window, deferred_clients);
     let content = (round, view.state.epoch.number, Vec::from_iter(due.iter().map(|&(id, _)| id)), omissions.clone());
-    let mut receivers = entry.context.mesh.get_connected();
-    let batches = SentBatches { content: content.clone(), receivers: receivers.clone() };
-    let previous = std::mem::replace(&mut *entry.sent_batches.lock(), batches);
-    if previous.content == content {
-        receivers = receivers.difference(&previous.receivers);
-    }
-    let groups = group_shares(entry, view, due, find_piece_grade);
+    let (connected, mut sent) = (entry.context.mesh.get_connected(), entry.sent_batches.lock());
+    let receivers = if sent.content == content { connected.difference(&sent.receivers) } else { connected.clone() };
+    (sent.content, sent.receivers) = (content, connected);
+    let requesters = sent.grade_requests.retain_requests(|id| entry.store.find_share(id).is_some());
+    let build_groups = |requester: Option<ServerId>| {
+        let is_requested = |id| requester.is_some_and(|holder| sent.grade_requests.has_request(id, holder));
+        group_shares(entry, view, due.clone(), |id, saved| {
+            find_piece_grade(id, saved).map(|grade| if is_requested(id) { grade } else { 1 })
+        })
+    };
+    let plain_groups = build_groups(None);
     for holder in receivers.iter() {
-        entry.context.send_payload(
-            holder,
-            Topic::Forward,
-            "forward",
-            encode_groups(view, omissions.clone(), round, &groups, holder),
-        );
+        let own_groups = requesters.contains(holder).then(|| build_groups(Some(holder)));
+        let batch = encode_groups(view, omissions.clone(), round, own_groups.as_ref().unwrap_or(&plain_groups), holder);
+        entry.context.send_payload(holder, Topic::Forward, "forward", batch);
     }
 }
 
-/// Sends `holder` the pieces that its [`PieceRequest`] names.
+/// Handles a [`PieceRequest`] of `holder`.
 pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
+    match decode(message) {
+        Ok(PieceRequest::Plain(round, requested)) => send_plain_pieces(entry, holder, round, &requested),
+        Ok(PieceRequest::Graded(requested)) => {
+            let mut sent = entry.sent_batches.lock();
+            for (id, saved) in entry.store.list_shares() {
+                if requested.contains(id) && saved.share.get_grade() > 1 && sent.grade_requests.add_request(id, holder)
+                {
+                    sent.receivers.remove(holder);
+                }
+            }
+        }
+        Err(_) => {}
+    }
+}
+
+fn send_plain_pieces(entry: &Entry, holder: ServerId, round: Round, requested: &BTreeMap<u64, ServedClients>) {
     if !entry.piece_request_quota.use_resource(entry.context.get_round(), holder, 1, MAX_PIECE_REQUESTS) {
         return;
     }
-    let (Ok((round, requested)), view) = (decode::<PieceRequest>(message), entry.context.get_view()) else { return };
+    let view = entry.context.get_view();
     let shares = view.state.iter_open_epochs().filter_map(|epoch| {
         let (served, capacity) = (requested.get(&epoch.number)?, epoch.parameters.value.client_capacity);
         let clients = view.get_committees(epoch).decode_clients(entry.context.id, served, capacity);

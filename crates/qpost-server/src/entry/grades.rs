@@ -2,20 +2,61 @@
 //!
 //! See journal/graded-shares.md.
 
+use std::collections::BTreeMap;
+
+use qpost_protocol::codec::encode;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::submission::Grade;
-use qpost_protocol::{ServerSet, SubmissionId};
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
-use super::store::SavedShare;
+use super::Entry;
+use super::forward::PieceRequest;
 use crate::ledger::{EPOCH_OVERLAP_ROUNDS, LedgerState, OpenEpoch};
+use crate::transport::Topic;
 
-/// The commits, from an epoch's last round on, in which members forward its graded shares before anyone releases it.
-const GRADED_COMMIT_COUNT: usize = 3;
+/// The commits, from an epoch's last round on, before anyone releases it. The first omits a submission, key holders
+/// request its graded pieces by the second, and the others can deliver it.
+const GRADED_COMMIT_COUNT: usize = 4;
+/// The rounds of one request for graded pieces, so that it fits a frame.
+const REQUEST_ROUND_COUNT: Round = 16;
 
-/// Returns the grade at which this member forwards its pieces of the pending submission `id`. It exceeds 1 only if a commit
-/// has omitted `id`. A failed attempt is no such evidence, and must not enlarge the next batches.
-pub(super) fn get_due_grade(state: &LedgerState, id: SubmissionId, saved: &SavedShare) -> Grade {
-    if state.get_last_sealed_round() >= Some(id.round) { saved.share.get_grade() } else { 1 }
+/// Returns whether a commit has omitted the pending submission `id`, so that its graded pieces may be needed. A failed attempt
+/// is no such evidence, and must not enlarge the next batches.
+pub(super) fn is_omitted(state: &LedgerState, id: SubmissionId) -> bool {
+    state.get_last_sealed_round() >= Some(id.round)
+}
+
+/// Asks the members that list each of the `unopened` submissions for their graded pieces.
+pub(super) fn request_graded_pieces(entry: &Entry, unopened: &[(SubmissionId, ServerSet)]) {
+    let mut requests: BTreeMap<_, SubmissionSet> = BTreeMap::new();
+    for &(id, ref members) in unopened {
+        for member in members.iter() {
+            requests.entry((member, id.round / REQUEST_ROUND_COUNT)).or_default().insert(id);
+        }
+    }
+    for ((member, _), ids) in requests {
+        entry.context.send_payload(member, Topic::PieceRequest, "piece request", encode(&PieceRequest::Graded(ids)));
+    }
+}
+
+/// The key holders that have requested this member's graded pieces, which its later batches contain.
+#[derive(Default)]
+pub(super) struct GradeRequests(BTreeMap<SubmissionId, ServerSet>);
+
+impl GradeRequests {
+    /// Returns whether the request is new.
+    pub fn add_request(&mut self, id: SubmissionId, holder: ServerId) -> bool {
+        self.0.entry(id).or_default().insert(holder)
+    }
+
+    pub fn has_request(&self, id: SubmissionId, holder: ServerId) -> bool {
+        self.0.get(&id).is_some_and(|holders| holders.contains(holder))
+    }
+
+    /// Forgets the submissions for which `is_held` is false, and returns the key holders of the others.
+    pub fn retain_requests(&mut self, is_held: impl Fn(SubmissionId) -> bool) -> ServerSet {
+        self.0.retain(|&id, _| is_held(id));
+        self.0.values().fold(ServerSet::default(), |all, holders| all.union(holders))
+    }
 }
 
 /// Returns whether a key holder opens `id` although only `members` list it. They may all be Byzantine, so it

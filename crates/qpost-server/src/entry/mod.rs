@@ -25,14 +25,16 @@ use qpost_protocol::{Round, ServerId};
 pub use self::early::{run_early_forwarding, run_receiver_tracking};
 use self::forward::SentBatches;
 pub use self::forward::{answer_piece_request, forward_pieces};
-pub use self::reconstruct::{HeldShares, ReconstructedShares, reconstruct_forwarded_pieces};
+pub use self::reconstruct::{
+    HeldShares, ReconstructedShares, reconstruct_forwarded_pieces, reconstruct_omitted_submissions,
+};
 pub use self::relay::{RelayStore, complete_relay, deliver_relayed_share, relay_upload};
 use self::release::UndeliverableReporters;
 pub use self::release::{deliver_undeliverable_report, release_epochs};
 pub use self::retention::restrict_epoch_keys;
 pub use self::store::DATABASE_FILE;
 pub use self::store::EntryStore;
-pub use self::submit::{SubmissionHeader, check_header, find_accepting_epoch, save_submission};
+pub use self::submit::{SubmissionHeader, check_capacity, check_header, find_accepting_epoch, save_submission};
 pub use self::undeliverable::report_undeliverable;
 use crate::ServerError;
 use crate::context::Context;

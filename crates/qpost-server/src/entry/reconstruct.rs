@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::Entry;
 use super::budget::{SPARE_SUBSET_COUNT, SearchBudget, rotate_pieces, rotate_submissions};
 use super::forward::{Batch, GroupContent, PieceRequest};
-use super::grades::are_listings_sufficient;
+use super::grades::{are_listings_sufficient, is_omitted, request_graded_pieces};
 use super::listings::{Listings, Outcome};
 use super::priority::sort_by_priority;
 use crate::ledger::{LedgerState, LedgerView};
@@ -34,12 +34,22 @@ pub struct ReconstructedShares {
     pub held: HeldShares,
     /// The submissions whose pieces yield no valid share although an honest client's would, by epoch.
     pub refuted: BTreeMap<u64, SubmissionSet>,
+    /// The omitted submissions for which plain pieces do not suffice, and the members that list them.
+    unopened: Vec<(SubmissionId, ServerSet)>,
 }
 
 impl ReconstructedShares {
     fn add_share(&mut self, entry: &Entry, epoch: u64, id: SubmissionId, share: CellShare) {
         entry.verified_shares.insert_share(epoch, id, share.clone());
         self.held.entry(epoch).or_default().insert(id, share);
+    }
+
+    /// Requests the graded pieces that this server needs. Without a quorum of the batches of `round`, its own link may be
+    /// the reason for missing pieces, and further ones would only add to its queue.
+    pub(super) fn request_unopened(&self, entry: &Entry, state: &LedgerState, round: Round) {
+        if entry.forwarded_pieces.count_senders(round) >= state.get_round_quorum() {
+            request_graded_pieces(entry, &self.unopened);
+        }
     }
 
     /// Keeps as many shares as one attempt of `round` shuffles. The others stay pending.
@@ -161,10 +171,7 @@ fn open_batches(
             // The highest identifier is first, so the set is allocated once.
             let members = members.into_iter().rev().collect();
             let listings = Listings::new(&committees, &members, &senders, sizes);
-            let needs_listings = parts.is_empty() && graded_pieces.is_empty();
-            if listings.is_none()
-                && (needs_listings || !are_listings_sufficient(&view.state, epoch, id, &committees, &members))
-            {
+            if listings.is_none() && !are_listings_sufficient(&view.state, epoch, id, &committees, &members) {
                 continue;
             }
             let Some(link_key) = epoch_key.get_submission_key(&view.state, id) else { continue };
@@ -198,9 +205,17 @@ fn open_batches(
             }
             if let Outcome::Reconstructed(share) = outcome {
                 reconstructed.add_share(entry, epoch.number, id, share);
+                continue;
             } else if entry.verified_shares.has_share(epoch.number, id) {
                 continue;
-            } else if id.round == round {
+            }
+            // The next batches have the plain pieces of this round's submissions anyway.
+            let lacks_plain_pieces = id.round < round || listings.is_none();
+            let has_grades = epoch.has_graded_shares() && id.round >= overdue_end_round;
+            if has_grades && lacks_plain_pieces && is_omitted(&view.state, id) {
+                reconstructed.unopened.push((id, members));
+            }
+            if id.round == round {
                 missing.extend(
                     listings.map(|listings| ((epoch.number, id), MissingShare { listings, tried_piece_count: 0 })),
                 );
@@ -231,7 +246,7 @@ fn request_pieces(entry: &Entry, view: &LedgerView, round: Round, missing: &Miss
         let requested = clients_by_epoch.into_iter().filter_map(|(number, clients)| {
             Some((number, view.get_committees(view.state.find_open_epoch(number)?).encode_clients(member, clients)))
         });
-        let request: PieceRequest = (round, requested.collect());
+        let request = PieceRequest::Plain(round, requested.collect());
         entry.context.send_payload(member, Topic::PieceRequest, "piece request", encode(&request));
     }
 }
@@ -294,6 +309,15 @@ pub async fn reconstruct_forwarded_pieces(entry: &Entry, view: &LedgerView, roun
     }
     reconstructed.limit_shares(&view.state, round);
     reconstructed
+}
+
+/// Opens the batches of `round` again once it has committed, since more have arrived meanwhile. Requests graded pieces of the
+/// submissions that the commit has omitted, and that this server still lacks.
+pub fn reconstruct_omitted_submissions(entry: &Entry, round: Round) {
+    let view = entry.context.get_view();
+    if view.state.get_last_sealed_round() == Some(round) {
+        open_batches(entry, &view, round, &mut 0).0.request_unopened(entry, &view.state, round);
+    }
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::Entry;
-use super::submit::{SubmissionHeader, check_header};
+use super::submit::{SubmissionHeader, check_capacity, check_header};
 use crate::transport::Topic;
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +112,7 @@ pub async fn relay_upload(
     if !upload.has_valid_length(&epoch, header.id) || !(1..=epoch.get_save_rule().get_max_grade()).contains(&grade) {
         return Err(Refusal::Malformed);
     }
+    check_capacity(entry, header.id)?;
     entry.relay.remove_rounds_before(entry.context.get_round().saturating_sub(1));
     let upload = Arc::new(upload);
     match entry.relay.uploads.lock().entry(header.id) {

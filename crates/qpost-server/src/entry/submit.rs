@@ -73,6 +73,15 @@ fn check_submission(entry: &Entry, header: SubmissionHeader, saved: &SavedShare)
     if !state.has_input_keys(&epoch) || entry.epoch_keys.find_epoch_key(&epoch).is_none() {
         return Err(Refusal::Unavailable);
     }
+    check_capacity(entry, id)
+}
+
+/// Refuses a new submission while the storage or its client's backlog is full. That needs no share, so it precedes the relay.
+pub fn check_capacity(entry: &Entry, id: SubmissionId) -> Result<(), Refusal> {
+    if entry.store.find_share(id).is_some() {
+        return Ok(());
+    }
+    let state = &entry.context.get_view().state;
     if state.is_storage_full() {
         return Err(Refusal::StorageFull);
     }

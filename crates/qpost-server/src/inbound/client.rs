@@ -19,7 +19,7 @@ use super::fence::{accept_fence, find_fenced_response};
 use super::open_connections::OpenConnections;
 use super::quota::{Quotas, Resource};
 use super::{InboundError, receive_request, send_response};
-use crate::entry::{SubmissionHeader, check_header, complete_relay, relay_upload, save_submission};
+use crate::entry::{SubmissionHeader, check_capacity, check_header, complete_relay, relay_upload, save_submission};
 use crate::epochs::read_proof;
 use crate::ledger::{LedgerState, Transaction};
 
@@ -170,6 +170,9 @@ async fn handle_request(
             let result = match (share, admitted.and_then(|()| check_header(&inbound.entry, header))) {
                 (_, Err(refusal)) => Err(refusal),
                 (ShareSource::Attached(share), _) => save_submission(&inbound.entry, header, share.into()).await,
+                (ShareSource::Relayed(_), _) if let Err(refusal) = check_capacity(&inbound.entry, header.id) => {
+                    Err(refusal)
+                }
                 (ShareSource::Relayed(digest), _) => {
                     expected_share.send_replace(Some(ExpectedShare { header, digest }));
                     return None;

@@ -10,6 +10,7 @@ use qpost_server::Observer;
 
 use crate::cluster::{Cluster, ROUND};
 use crate::committees::{restart_without_submissions, save_single_submission};
+use crate::publication::withhold_steps;
 
 const SERVER_COUNT: usize = 50;
 
@@ -43,6 +44,27 @@ impl Observer for RelayMeter {
     }
 }
 
+/// Also discards the manifests, so that no round commits.
+struct Stalled<Meter>(Meter);
+
+impl<Meter: Observer> Observer for Stalled<Meter> {
+    fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
+        self.0.intercept_payload(to, step, payload);
+        payload.retain(|_| step != "manifest");
+    }
+}
+
+/// Records the length of the longest batch.
+struct BatchMeter(Arc<AtomicUsize>);
+
+impl Observer for BatchMeter {
+    fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
+        if step == "forward" {
+            self.0.fetch_max(payload.len(), Ordering::Relaxed);
+        }
+    }
+}
+
 /// Alters every element in the last 24 bytes of each batch that has elements, and keeps it decodable.
 struct TailCorrupter;
 
@@ -67,6 +89,48 @@ fn saved_cell_is_reconstructed_from_four_members_with_shares_of_the_lowest_grade
     cluster.run_rounds(2);
     assert_eq!(cluster.clients[1].1.lock().read_texts, [""; 0]);
     cluster.assert_all_read(5);
+}
+
+#[test]
+fn omitted_submission_that_plain_pieces_open_enlarges_no_batch() {
+    // Without the manifest the round does not commit, and without the batches its commit omits the submission.
+    let [stalled_bytes, omitted_bytes] = [&["manifest"], &["forward"]].map(|withheld_steps| {
+        let mut cluster = Cluster::start_network(4, 25, ParameterChanges::default());
+        save_single_submission(&mut cluster);
+        withhold_steps(&cluster, 0..25, withheld_steps);
+        cluster.simulation.run_for(ROUND * 7 / 10).unwrap();
+        let max_bytes = Arc::new(AtomicUsize::new(0));
+        for server in &cluster.servers {
+            *server.interceptor.lock() = Some(Box::new(Stalled(BatchMeter(max_bytes.clone()))));
+        }
+        cluster.run_rounds(2);
+        let batch_bytes = max_bytes.load(Ordering::Relaxed);
+        withhold_steps(&cluster, 0..25, &[]);
+        cluster.start_client(1);
+        cluster.assert_all_read(7);
+        batch_bytes
+    });
+    assert!(omitted_bytes == stalled_bytes, "a batch of {stalled_bytes} bytes grows to {omitted_bytes}");
+}
+
+#[test]
+fn submission_beyond_the_backlog_limit_is_not_relayed_and_gets_no_spare_gateway() {
+    let mut cluster = Cluster::start_network(5, 25, ParameterChanges::default());
+    cluster.stop_client(1);
+    let is_member = |&server: &usize| cluster.servers[server].log.lock().submitters.contains(ClientId(0));
+    let silent_member = (0..25).find(is_member).unwrap();
+    cluster.simulation.pause_host(cluster.servers[silent_member].host);
+    withhold_steps(&cluster, 0..25, &["manifest"]);
+    cluster.run_rounds(5);
+    let count_gateways =
+        |cluster: &Cluster| -> usize { cluster.servers.iter().map(|server| server.log.lock().relayed.len()).sum() };
+    let (previous_count, byte_count) = (count_gateways(&cluster), Arc::new(AtomicUsize::new(0)));
+    for server in &cluster.servers {
+        let meter = RelayMeter { is_withheld: false, byte_count: byte_count.clone() };
+        *server.interceptor.lock() = Some(Box::new(Stalled(meter)));
+    }
+    cluster.run_rounds(2);
+    assert_eq!((byte_count.load(Ordering::Relaxed), count_gateways(&cluster) - previous_count), (0, 2));
 }
 
 /// To the client, congestion looks like gateways that relay nothing.

@@ -19,7 +19,7 @@ use super::prepare::Preparations;
 use super::publish::{Publisher, wait_for_rows};
 use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline};
 use crate::context::Context;
-use crate::entry::{Entry, forward_pieces, report_undeliverable, restrict_epoch_keys};
+use crate::entry::{Entry, forward_pieces, reconstruct_omitted_submissions, report_undeliverable, restrict_epoch_keys};
 use crate::ledger::{LedgerState, LedgerView};
 use crate::{Phase, ServerError};
 
@@ -138,6 +138,7 @@ impl AttemptPipeline for Rounds {
         let result = run_until_commit(self, &attempt, view).await;
         drop(attempt);
         if view.state.sealed.is_none() {
+            reconstruct_omitted_submissions(&self.entry, round);
             report_undeliverable(&self.entry, view, round);
             restrict_epoch_keys(&self.entry, view, round).await?;
         }
