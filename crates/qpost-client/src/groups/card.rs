@@ -176,7 +176,8 @@ impl GroupSummary {
             held_message_count: records.count_held_messages(id)?,
             pending_client_count: group.count_pending_notices()[1],
             is_removal_pending: group.is_removal_pending(),
-            is_catching_up: records.find_group_scan(id)?.is_some_and(|scan| scan.has_unread_lines(MAX_CURRENT_LINES)),
+            is_catching_up: (group.membership == Membership::Left && group.is_reading())
+                || records.find_group_scan(id)?.is_some_and(|scan| scan.has_unread_lines(MAX_CURRENT_LINES)),
             withheld_message_count: records.list_withheld_counts(id)?.into_iter().map(|(_, count)| count).sum(),
             loss_unix_millis: records.find_group_loss_time(id)?,
         })

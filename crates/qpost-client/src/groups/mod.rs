@@ -140,7 +140,10 @@ impl Client {
                     let is_listed = match (group.membership, group.owner) {
                         (Membership::Invited, Some(owner)) => !records.is_contact_held(&directory, owner)?,
                         (Membership::Left, _) => {
-                            records.has_texts(id)? || (group.is_owned() && group.count_pending_notices()[1] > 0)
+                            records.has_texts(id)?
+                                || group.is_reading()
+                                || records.find_group_loss_time(id)?.is_some()
+                                || (group.is_owned() && group.count_pending_notices()[1] > 0)
                         }
                         _ => true,
                     };
@@ -265,7 +268,7 @@ impl Client {
     }
 
     /// Leaves group `id`, and erases its keys. It declines an invitation without an answer. The owner closes the group once its
-    /// queued texts are delivered. Those of another member are held.
+    /// queued texts are delivered, and keeps the keys until it has read every delivered text. The queued texts of another member are held.
     pub async fn leave_group(&self, id: ClientId) -> Result<GroupCard> {
         if id == ANNOUNCEMENTS_ID {
             return Err(GroupError::LeavesAnnouncements.into());

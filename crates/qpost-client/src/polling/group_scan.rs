@@ -269,6 +269,12 @@ impl GroupScan {
         self.has_unread_lines(MAX_RECENT_AGE) || self.found_cells.values().any(|cell| !cell.is_finished)
     }
 
+    /// Returns whether a line lacks two equal readings, or `backlog` has a cell that an entry has named.
+    pub fn has_pending_text(&self, backlog: &Backlog) -> bool {
+        self.segments.values().any(|segments| !segments.is_empty())
+            || self.found_cells.keys().any(|&key| backlog.is_pending(key))
+    }
+
     /// Returns whether some lines have had no reading, apart from the newest `line_count`, or those of an absence lack their second.
     pub fn has_unread_lines(&self, line_count: u64) -> bool {
         let end_line = self.get_end_line().unwrap_or(0).saturating_sub(line_count);

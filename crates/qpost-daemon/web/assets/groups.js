@@ -252,9 +252,10 @@ export async function editMembers(id) {
   renderMembers();
   if (result === "leave" && group) {
     setText("leaving-title", group.is_owner ? "Close this group for everybody?" : "Leave this group?");
-    const ownerText = "Your queued texts are sent first. Stay online until it is closed, which erases its keys.";
+    const ownerText =
+      "Your queued texts are sent first, and this device still fetches what the members have delivered. Stay online until then, which erases its keys.";
     const memberText =
-      "Its keys are erased, and your texts that are not delivered yet are held instead of sent. Stay online until the owner is told.";
+      "Its keys are erased, so messages that this device has not fetched yet are never shown. Your texts that are not delivered yet are held instead of sent. Stay online until the owner is told.";
     setText("leaving-effect", group.is_owner ? ownerText : memberText);
     if (await showDialog("leaving")) await applyGroupAction(group.id, "leave");
   }

@@ -90,6 +90,9 @@ pub struct Reading<'a> {
     pub has_undelivered_text: bool,
     /// Whether a line of this client itself from [`Group::poll_new_epochs`], or a cell that it names, is unread.
     pub has_unread_own_line: bool,
+    /// Whether a line or a cell of another writer is unread, including the new lines of this reply and those of
+    /// [`Group::has_unpolled_key`].
+    pub has_unread_text: bool,
     /// The key of the tags of this client's [`MemberList`]s. It derives from the identity, so every backup has it.
     pub list_key: &'a Secret,
 }
@@ -296,8 +299,21 @@ impl Group {
         self.members.iter().find(|member| get_ledger_id(member.id) == self.own_id)
     }
 
-    fn is_reading(&self) -> bool {
-        matches!(self.membership, Membership::Joined | Membership::Removed)
+    /// Returns whether the caller scans for texts. Only a member's own departure ends that before they are read.
+    pub fn is_reading(&self) -> bool {
+        matches!(self.membership, Membership::Joined | Membership::Removed) || self.is_reading_after_closing()
+    }
+
+    /// Returns whether this owner has closed the group, and can still lack a text that was delivered before the closing epoch.
+    fn is_reading_after_closing(&self) -> bool {
+        self.membership == Membership::Left
+            && self.is_owned()
+            && (self.missing_epoch.is_some() || self.epochs.values().any(|known| known.epoch.key.is_some()))
+    }
+
+    /// Returns whether [`Self::poll_new_epochs`] has yet to return the lines of a key.
+    pub fn has_unpolled_key(&self) -> bool {
+        self.epochs.values().any(|known| known.epoch.key.is_some() && !known.is_polled)
     }
 
     fn has_key(&self, number: u64) -> bool {
@@ -423,8 +439,8 @@ impl Group {
         first_epoch.inspect(|&first_epoch| self.record_own_addition(first_epoch, recipient_state.addition_unix_millis));
         for epoch in epochs {
             // A former writer needs its exclusions, from which its texts were rejected.
-            if self.membership != Membership::Left || (epoch.key.is_none() && !self.writer.audiences.ranges.is_empty())
-            {
+            let is_exclusion = epoch.key.is_none() && !self.writer.audiences.ranges.is_empty();
+            if self.membership != Membership::Left || self.is_owned() || is_exclusion {
                 self.insert_epoch(epoch, first_epoch.unwrap_or(0));
             }
         }
@@ -469,7 +485,7 @@ impl Group {
             self.handle_late_list(&list, self.own_id);
             self.requeue_snapshots();
         }
-        if self.membership == Membership::Left {
+        if self.membership == Membership::Left && !self.is_owned() {
             self.forget_keys();
         }
     }
@@ -519,14 +535,14 @@ impl Group {
     /// Returns whether [`Reading::has_unread_owner_cell`] has an effect.
     pub fn awaits_snapshots(&self) -> bool {
         self.missing_epoch.is_some()
+            || self.is_reading_after_closing()
             || self.ownership.as_ref().is_some_and(|owner| owner.restored_change_count.is_some())
     }
 
     /// Returns `watermark`, which has the unread lines and cells of `writer`, with what the epochs show. A text can still arrive under a
     /// key whose lines the caller has not been given, but no excluded writer resends one.
     pub fn adjust_watermark(&self, writer: ClientId, watermark: Watermark) -> Watermark {
-        let is_unpolled = |known: &KnownEpoch| known.epoch.key.is_some() && !known.is_polled;
-        if self.missing_epoch.is_some() || self.epochs.values().any(is_unpolled) {
+        if self.missing_epoch.is_some() || self.has_unpolled_key() {
             return Watermark { lowest_pending_row: Some(0), ..watermark };
         }
         let is_final = watermark.lowest_pending_row.is_none() && !self.list_writers().contains(&writer);
@@ -569,7 +585,9 @@ impl Group {
             let has_answered = (self.reply.is_some() && self.membership == Membership::Joined) || self.has_returned;
             self.reply = has_answered.then_some(Transmission::Queued);
             self.membership = Membership::Left;
-            self.forget_keys();
+            if !self.is_owned() || self.list_all_writers().is_empty() {
+                self.forget_keys();
+            }
         }
     }
 
@@ -579,6 +597,9 @@ impl Group {
             return;
         }
         self.keep_exclusion_writers();
+        if self.is_owned() {
+            self.erased_epoch = self.erased_epoch.max(self.list_key_numbers().pop().unwrap_or(0));
+        }
         self.epochs.retain(|_, known| known.epoch.key.is_none());
         self.missing_epoch = None;
         if self.ownership.is_none() {
@@ -711,6 +732,10 @@ impl Group {
         self.finish_cell_search(reading);
         self.erase_expired_epochs(reading.first_line);
         self.start_due_epoch(reading, rng);
+        let has_read_all = !reading.has_unread_text && !reading.has_unread_owner_cell && self.missing_epoch.is_none();
+        if self.is_reading_after_closing() && self.members.is_empty() && has_read_all {
+            self.forget_keys();
+        }
         self.apply_newest_lists();
     }
 
@@ -753,7 +778,8 @@ impl Group {
     /// Returns the other writers whose entries in `line` and later ones can be for this client.
     pub fn list_active_writers(&self, line: u64) -> Vec<ClientId> {
         let is_running = |known: &KnownEpoch| known.end_line.is_none_or(|end_line| line < end_line);
-        let is_active = self.membership == Membership::Joined && self.epochs.values().any(is_running);
+        let is_member = self.membership == Membership::Joined || self.is_reading_after_closing();
+        let is_active = is_member && self.epochs.values().any(is_running);
         self.list_writers().iter().copied().filter(|&id| is_active && id != self.own_id).collect()
     }
 

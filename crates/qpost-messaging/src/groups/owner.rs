@@ -745,9 +745,6 @@ impl Group {
         self.insert_epoch(epoch, 0);
         self.record_member_ids(&members, &[number]);
         (self.members, self.is_epoch_ended) = (members, false);
-        if is_closing {
-            self.forget_keys();
-        }
     }
 
     /// Returns whether the client `id` may write under a key that a removed client has, until `delivery` is complete.

@@ -159,6 +159,10 @@ impl Reader {
                 has_unread_own_line: scan
                     .as_ref()
                     .is_some_and(|scan| scan.find_lowest_pending_row(own_id, &self.backlog).is_some()),
+                has_unread_text: !writers.is_empty()
+                    || group.has_unpolled_key()
+                    || scan.as_ref().is_some_and(|scan| scan.has_pending_text(&self.backlog))
+                    || !records.list_values(DEFERRED_CELLS, ALL_KEYS, 1)?.is_empty(),
                 list_key: &list_key,
             };
             let had_recent_removal = group.has_recent_removal();
@@ -175,7 +179,14 @@ impl Reader {
             records.requeue_expired_group_parts(id, rows.start)?;
             records.restore_refetched_texts(id, group, self.identity.network)?;
             records.hold_group_texts(id, group, reading.round)?;
-            if !matches!(group.membership, Membership::Joined | Membership::Removed) {
+            if !group.is_reading() {
+                if let Some(mut scan) = scan {
+                    // The last key of a closed group can have expired together with an unread line.
+                    if scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog) {
+                        records.set_group_loss(id, true)?;
+                    }
+                    records.store_group_scan(id, None)?;
+                }
                 let is_expired = (group.membership == Membership::Invited && group.list_key_numbers().is_empty())
                     || (had_recent_removal && !group.has_recent_removal());
                 expired_ids.extend(is_expired.then_some(id));

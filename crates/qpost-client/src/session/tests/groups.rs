@@ -132,6 +132,95 @@ fn closing_follows_the_queued_texts_of_the_owner() {
     );
 }
 
+/// Returns a group whose stopped owner has not seen three delivered texts of member 1, and a backup of that owner from before them.
+fn deliver_texts_to_stopped_owner() -> (Network, Vec<u8>) {
+    let mut network = start_group(3, &[1, 2]);
+    let backup = network.call_client(0, Client::create_backup).unwrap();
+    network.simulation.crash_host(network.clients[0].host);
+    for text in ["first", "second", "third"] {
+        network.queue_group_text(1, text);
+        network.run_rounds(4.0);
+    }
+    assert_eq!(network.list_states(1), [MessageState::Delivered; 3]);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(0.01);
+    (network, backup.to_vec())
+}
+
+#[test]
+fn owner_reads_the_delivered_texts_after_its_closing_and_then_erases_the_keys() {
+    for is_member_removed_first in [false, true] {
+        let (mut network, _) = deliver_texts_to_stopped_owner();
+        if is_member_removed_first {
+            network.change_members(0, &[], &[1, 2]);
+            network.run_rounds(2.0);
+        }
+        network.leave_group(0);
+        assert!(network.get_group(0).is_catching_up);
+        network.run_rounds(40.0);
+        assert_eq!(network.list_texts(0), ["first", "second", "third"]);
+        let GroupSummary { id, membership, is_catching_up, loss_unix_millis, .. } = network.get_group(0);
+        assert_eq!((membership, is_catching_up, loss_unix_millis), (Membership::Left, false, None));
+        let list_key_numbers =
+            async |client: &Client| client.store.read(|records| Ok(records.get_group(id)?.list_key_numbers()));
+        assert_eq!(network.call_client(0, list_key_numbers).unwrap(), [0; 0]);
+    }
+}
+
+#[test]
+fn restored_owner_reads_the_delivered_texts_of_a_group_that_its_original_has_closed() {
+    let (mut network, backup) = deliver_texts_to_stopped_owner();
+    network.leave_group(0);
+    network.run_rounds(16.0);
+    assert_eq!(network.get_group(1).membership, Membership::Removed);
+    network.simulation.crash_host(network.clients[0].host);
+    network.start_client(|environment| restore_backup(environment, &backup, Passphrase::refuse_request).unwrap());
+    network.run_rounds(40.0);
+    assert_eq!(network.list_texts(3), ["first", "second", "third"]);
+    assert_eq!((network.get_group(3).membership, network.has_loss_notice(3)), (Membership::Left, false));
+}
+
+#[test]
+fn owner_is_told_if_a_text_expires_unread_after_its_closing() {
+    let mut network = Network::with_parameters(2, Parameters { retention_rounds: 40, ..create_parameters() });
+    network.create_group(0, &[1]);
+    network.simulation.crash_host(network.clients[0].host);
+    network.queue_group_text(1, "unread");
+    network.run_rounds(4.0);
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(0.01);
+    network.leave_group(0);
+    network.simulation.crash_host(network.clients[0].host);
+    network.run_rounds(60.0);
+    let row_count = network.servers.lock().rows.len() as u64;
+    network.servers.lock().first_retained_row = row_count;
+    network.simulation.restart_host(network.clients[0].host);
+    network.run_rounds(16.0);
+    assert!(network.list_texts(0).is_empty() && network.has_loss_notice(0));
+}
+
+#[test]
+fn member_reads_the_delivered_texts_after_its_removal_or_the_closing() {
+    for is_closed in [false, true] {
+        let mut network = start_group(3, &[1, 2]);
+        network.simulation.crash_host(network.clients[2].host);
+        network.queue_group_text(1, "text");
+        network.run_rounds(6.0);
+        if is_closed {
+            network.leave_group(0)
+        } else {
+            network.change_members(0, &[], &[2])
+        }
+        network.run_rounds(12.0);
+        network.simulation.restart_host(network.clients[2].host);
+        network.run_rounds(30.0);
+        assert_eq!(
+            (network.get_group(2).membership, network.list_texts(2)),
+            (Membership::Removed, vec!["text".into()])
+        );
+    }
+}
+
 #[test]
 fn restored_owner_with_two_mailboxes_applies_a_removal_and_reports_it_as_pending() {
     let mut network = Network::new(1);

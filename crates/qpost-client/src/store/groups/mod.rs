@@ -204,14 +204,18 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// Leaves or closes group `id`, and holds the texts that can no longer leave.
+    /// Leaves or closes group `id`, and holds the texts that can no longer leave. An owner goes on reading the delivered texts.
     pub fn leave_group(&mut self, id: ClientId) -> Result<()> {
         self.abandon_disappeared_texts(id)?;
         self.update_group(id, |records, group| {
             group.leave_group();
             if group.may_send_texts() { Ok(()) } else { records.hold_group_texts(id, group, 0) }
         })?;
-        self.get_group(id)?.owner.map_or(Ok(()), |owner| self.schedule_erasure_for_notices(owner))?;
+        let group = self.get_group(id)?;
+        group.owner.map_or(Ok(()), |owner| self.schedule_erasure_for_notices(owner))?;
+        if group.is_reading() {
+            return Ok(());
+        }
         self.store_group_scan(id, None)?;
         self.set_group_loss(id, false)
     }

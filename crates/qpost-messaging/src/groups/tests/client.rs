@@ -164,7 +164,11 @@ impl Client {
     pub fn leave_group(&mut self, round: Round) {
         self.group.iter_mut().for_each(Group::leave_group);
         self.lists.clear();
-        self.streams.values_mut().for_each(|stream| (stream.unread_lines, stream.unread_cells) = Default::default());
+        if !self.group.as_ref().is_some_and(Group::is_reading) {
+            self.streams
+                .values_mut()
+                .for_each(|stream| (stream.unread_lines, stream.unread_cells) = Default::default());
+        }
         self.hold_texts(round);
     }
 
@@ -297,6 +301,12 @@ impl Client {
                 .streams
                 .get(&self.id)
                 .is_some_and(|own| !own.unread_lines.is_empty() || !own.unread_cells.is_empty()),
+            has_unread_text: self.group.as_ref().is_some_and(|group| {
+                group.has_unpolled_key() || !group.list_active_writers(self.size.line_count).is_empty()
+            }) || self
+                .streams
+                .values()
+                .any(|stream| !stream.unread_lines.is_empty() || !stream.unread_cells.is_empty()),
             list_key: &LIST_KEY,
         };
         let new_lines = std::mem::replace(&mut self.size, size).line_count..size.line_count;
@@ -385,6 +395,9 @@ impl Client {
     /// Reads some lines and cells in any order. Returns the row of each accepted cell.
     pub fn read_cells(&mut self, network: &Network, rng: &mut Rng) -> Vec<u64> {
         let (Some(group), round, mut rows) = (&mut self.group, network.round, Vec::new()) else { return Vec::new() };
+        // The reading after a closing has its own generator, so that each recorded seed keeps its sequence of events.
+        let mut closing_rng = Rng::seed_from_u64(round);
+        let rng = if group.is_reading_after_closing() { &mut closing_rng } else { rng };
         let keys = group.epochs.values().filter_map(|known| known.epoch.key.as_ref());
         self.keys.extend(keys.map(|key| *key.expose_bytes()));
         // The scan of `qpost-client` gives this notice, which its reading model tests.

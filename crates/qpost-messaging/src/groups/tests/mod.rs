@@ -110,6 +110,7 @@ fn create_reading(round: Round) -> Reading<'static> {
         has_unread_owner_cell: false,
         has_undelivered_text: false,
         has_unread_own_line: false,
+        has_unread_text: false,
         list_key: &LIST_KEY,
     }
 }

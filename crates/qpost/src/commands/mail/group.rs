@@ -45,7 +45,9 @@ pub enum GroupCommand {
     },
     /// Leave a group, decline its invitation, or close it if you own it; its messages stay on this device
     ///
-    /// The owner's queued texts are sent first. Those of another member are held.
+    /// An owner sends its queued texts first, and goes on reading until it has every text that was delivered before the closing.
+    ///
+    /// A member that leaves erases its keys at once. It never sees the texts that it has not fetched yet, and its queued texts are held.
     Leave(GroupArgs),
     /// Continue your group with the members that this client knows, after a restore from an old backup
     Confirm(GroupArgs),
@@ -124,7 +126,7 @@ pub fn run_group(command: GroupCommand) -> Result<()> {
             finish_change(&client, card, &group, &waiting)
         }
         GroupCommand::Accept { group, timeout } => accept_invitation(&group, timeout),
-        GroupCommand::Leave(group) => apply_action(&group, GroupPurpose::Leave, GroupAction::Leave),
+        GroupCommand::Leave(group) => leave_group(&group),
         GroupCommand::Confirm(group) => apply_action(&group, GroupPurpose::Manage, GroupAction::Confirm),
         GroupCommand::List { directory, json } => {
             let groups = open_client(&directory).list_groups()?;
@@ -222,6 +224,18 @@ fn apply_action(group: &GroupArgs, purpose: GroupPurpose, action: GroupAction) -
     if group.json { print_json(&card) } else { print_summary(&card.summary) }
 }
 
+fn leave_group(group: &GroupArgs) -> Result<()> {
+    let client = open_client(&group.directory);
+    let old_summary = client.resolve_group(&group.name, GroupPurpose::Leave)?;
+    let card = client.apply_group_action(old_summary.id, GroupAction::Leave)?;
+    if !old_summary.is_owner && old_summary.membership != Membership::Invited {
+        print_remark(
+            "The group's keys are erased, so messages that this device had not fetched yet will not be shown.",
+        );
+    }
+    if group.json { print_json(&card) } else { print_summary(&card.summary) }
+}
+
 fn describe_member(member: &GroupMember, group: &GroupSummary) -> String {
     let remarks = [
         (group.owner_id == Some(member.id), "owner"),
@@ -284,8 +298,8 @@ fn print_summary(group: &GroupSummary) -> Result<()> {
         group
             .is_removal_pending
             .then(|| "Removal pending: until it is delivered, a removed member can read what others write.".into()),
-        (group.membership == Membership::Left && group.is_owner && *pending_client_count > 0)
-            .then(|| "Stay online until the group is closed. This device keeps its keys until then.".into()),
+        (group.membership == Membership::Left && group.is_owner && (*pending_client_count > 0 || group.is_catching_up))
+            .then(|| "Stay online until the group is closed, and its last messages are read. This device keeps its keys until then.".into()),
         (*pending_client_count > 0).then(|| match group.is_owner {
             true => format!("The latest change is not delivered to {pending_client_count} client(s) yet."),
             false => "Stay online until the owner is told.".into(),
