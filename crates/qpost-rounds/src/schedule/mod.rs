@@ -448,9 +448,14 @@ impl Schedule {
 }
 
 impl RecentFetches {
+    /// Returns whether the reply to the latest polls is overdue.
+    ///
+    /// Late replies and commits explain one missing reply, but not two in a row. If every second round fails, a mailbox whose
+    /// scheduled polls fall in those rounds would otherwise never get the reply that ends the lateness.
     fn is_latest_fetch_lost(&self) -> bool {
-        !self.are_replies_late
-            && !self.is_commit_late
-            && self.latest_poll_round.is_some_and(|round| self.unanswered.contains_key(&round))
+        let Some(round) = self.latest_poll_round else { return false };
+        let is_unanswered = |age| round.checked_sub(age).is_some_and(|other| self.unanswered.contains_key(&other));
+        let follows_unrepeated_loss = is_unanswered(PASS_ROUNDS) && !is_unanswered(1);
+        is_unanswered(0) && (follows_unrepeated_loss || !(self.are_replies_late || self.is_commit_late))
     }
 }

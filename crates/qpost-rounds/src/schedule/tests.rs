@@ -117,6 +117,16 @@ fn polls_are_repeated_after_a_lost_or_suspect_reply_but_not_while_all_replies_ar
 }
 
 #[test]
+fn mailbox_whose_scheduled_rounds_all_fail_keeps_reading_after_a_late_reply() {
+    let mut mailbox = Mailbox::new(0, 1);
+    let late_inputs = mailbox.inputs;
+    mailbox.run_rounds(2, |_, _| None);
+    mailbox.schedule.record_reply(&late_inputs, SUCCESS);
+    let headers = mailbox.run_rounds(12, |index, _| (index % 2 == 1).then_some(SUCCESS));
+    assert_eq!(list_indices(&headers, |_| true), [0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+}
+
+#[test]
 fn repeated_polls_cover_the_rows_of_the_lost_ones_in_either_phase() {
     for client in 0..2 {
         let mut mailbox = Mailbox::new(0, 1);

@@ -185,7 +185,7 @@ pub(super) async fn start_tasks(
     let upgrade = Arc::new(SetOnce::new());
 
     let (mailbox_sender, mailboxes) = watch::channel(None);
-    let ((fetch_sender, fetches), first_round) = (watch::channel(None), context.get_round());
+    let (fetch_sender, fetches) = watch::channel(None);
     macro_rules! spawn_task {
         (|$($handle:ident),+| $task:expr) => {{
             $(let $handle = $handle.clone();)+
@@ -240,7 +240,7 @@ pub(super) async fn start_tasks(
     )));
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_on_thread!(|polls| async {
-        let pipeline = PollPipeline { polls: &polls, first_round, opened_fetches: fetch_sender, stored: repair_view };
+        let pipeline = PollPipeline { polls: &polls, opened_fetches: fetch_sender, stored: repair_view };
         run_attempts(&polls.driver, &pipeline).await
     });
     let backlog = Arc::new(MessageBacklog::default());

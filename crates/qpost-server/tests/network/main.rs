@@ -43,6 +43,7 @@ mod rendezvous;
 mod replies;
 mod resize;
 mod restart;
+mod restarted_polls;
 mod row_availability;
 mod second_attempt;
 mod silent_servers;

@@ -19,17 +19,17 @@ use crate::timeline::get_commit_delay;
 /// The promised rounds after a fault within which new mail is read.
 const RESUMPTION_ROUNDS: u32 = 6;
 
-fn start_cluster(seed: u64, server_count: usize, client_count: usize) -> Cluster {
+pub fn start_cluster(seed: u64, server_count: usize, client_count: usize) -> Cluster {
     let options = ClusterOptions { client_count, has_jitter: true, row_count: 0 };
     Cluster::start_with_options(seed, server_count, ParameterChanges::default(), options)
 }
 
-fn run_until_round_time(cluster: &mut Cluster, round_time: f64) {
+pub fn run_until_round_time(cluster: &mut Cluster, round_time: f64) {
     let elapsed = Duration::from_millis(cluster.simulation.get_unix_millis() - cluster.start_unix_millis);
     cluster.simulation.run_for(ROUND.mul_f64(round_time) - elapsed).unwrap();
 }
 
-fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>) {
+pub fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>) {
     cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, bits_per_second));
 }
 
@@ -49,12 +49,12 @@ fn send_six_texts(cluster: &mut Cluster) {
     (0..6).for_each(|client| cluster.send_text(client, (client + 1) % 6));
 }
 
-fn list_answered_clients(cluster: &Cluster, round: Round) -> BTreeSet<ClientId> {
+pub fn list_answered_clients(cluster: &Cluster, round: Round) -> BTreeSet<ClientId> {
     let fetches = cluster.servers.iter().flat_map(|server| server.log.lock().answered_polls.clone());
     fetches.filter(|fetch| fetch.0 == round).map(|(_, client)| client).collect()
 }
 
-fn list_unanswered_rounds(cluster: &Cluster, rounds: Range<Round>) -> Vec<Round> {
+pub fn list_unanswered_rounds(cluster: &Cluster, rounds: Range<Round>) -> Vec<Round> {
     rounds.filter(|&round| list_answered_clients(cluster, round).is_empty()).collect()
 }
 

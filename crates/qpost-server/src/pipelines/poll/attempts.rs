@@ -206,7 +206,8 @@ async fn prepare_scan<'a>(
     }
     let (disk, pad_set) = (polls.context.environment.disk.clone(), manifest.inputs.details.pad_set);
     *polls.latest_endorsement.lock() = Some((round, pad_set));
-    if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round, pad_set)).await? {
+    let start_round = polls.start_round;
+    if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round, pad_set, start_round)).await? {
         return end_attempt(false);
     }
     let own_fetches = fetches.iter().flatten().map(|fetch| PlannedFetch::from_context(&fetch.share.context));
@@ -280,8 +281,6 @@ async fn decide_outcome(
 /// Answers each round's polls at most once for each set of pads.
 pub struct PollPipeline<'a> {
     pub polls: &'a Polls,
-    /// An earlier process may have answered the polls of the rounds before this one.
-    pub first_round: Round,
     /// Receives each round's fetches, for the mailbox reads.
     pub opened_fetches: watch::Sender<Option<Arc<OpenedFetches>>>,
     /// Changes after each commit is stored.
@@ -324,11 +323,12 @@ impl AttemptPipeline for PollPipeline<'_> {
     const LATEST_FIRST_RETRY_TIME: Option<f64> = Some(LATEST_FIRST_POLL_RETRY_TIME);
 
     fn get_first_attempt(&self, _: &LedgerState) -> AttemptId {
-        AttemptId::from_round(0, self.first_round)
+        AttemptId::from_round(0, self.polls.first_round)
     }
 
     async fn wait_for_start(&self, id: AttemptId) {
-        self.polls.context.sleep_until_round_time(id.round, 1.0).await;
+        // The polls of the round before the start may have ended, so this server only follows others into them.
+        self.polls.context.sleep_until_round_time(id.round.max(self.polls.start_round), 1.0).await;
     }
 
     async fn begin_attempt(&self, id: AttemptId, is_first_of_round: bool) -> Option<(Arc<LedgerView>, usize)> {
@@ -338,7 +338,9 @@ impl AttemptPipeline for PollPipeline<'_> {
             self.opened_fetches.send_replace(None);
             forward_fetches(self.polls, &context.get_view().state, id.round);
             // After a stall, the attempt would otherwise start before the other gateways' batches arrive.
-            tokio::time::sleep(context.timeouts.message).await;
+            if id.round >= self.polls.start_round {
+                tokio::time::sleep(context.timeouts.message).await;
+            }
         }
         // A server whose rows are withheld still enters with the others, since the manifest would otherwise omit it.
         wait_for_due_attempt(&self.polls.driver, id, self.wait_for_commit(id.round)).await;

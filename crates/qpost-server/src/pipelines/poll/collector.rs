@@ -29,6 +29,8 @@ pub struct RelayedRound {
     /// The clients that have sent a second fetch.
     pub conflicting_clients: BTreeSet<ClientId>,
     pub is_forwarded: bool,
+    /// The servers that have requested their batch.
+    pub batch_requesters: ServerSet,
     kinds: BTreeMap<ServerId, BTreeSet<ReplyKind>>,
     /// The replies that wait for their client's deferred syndromes.
     held: BTreeMap<(ClientId, ReplyKind), HeldContributions>,

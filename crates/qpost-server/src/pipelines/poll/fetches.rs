@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use bytes::Bytes;
+use qpost_protocol::codec::encode;
 use qpost_protocol::keys::LinkKey;
 use qpost_protocol::poll::{FetchPart, FetchShare, list_gateways};
-use qpost_protocol::schedule::BATCH_PULL_TIME;
+use qpost_protocol::schedule::{BATCH_PULL_TIME, LATEST_FIRST_POLL_RETRY_TIME};
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
 
 use super::Polls;
+use super::collector::RelayedRound;
 use super::headers::{EPOCH_PERIOD, EpochHeader};
+use super::replies::ReplyMessage;
 use crate::entry::find_accepting_epoch;
 use crate::inputs::encode_batch;
 use crate::ledger::LedgerState;
@@ -81,6 +84,55 @@ impl OpenedFetches {
     }
 }
 
+/// Returns the batch that has the part of `holder` in each fetch of `relayed`.
+fn encode_parts(relayed: &RelayedRound, state: &LedgerState, round: Round, holder: ServerId) -> Vec<u8> {
+    let parts = relayed.fetches.iter().filter_map(|(&client, fetch)| {
+        let epoch = state.find_open_epoch(fetch.epoch.number)?;
+        let part = fetch.upload.get_part(epoch, SubmissionId { round, client }, epoch.find_holder_index(holder)?);
+        Some((client, epoch.number, part))
+    });
+    encode_batch(round, &parts.collect::<Vec<ForwardedPart>>())
+}
+
+/// Answers the first request of `holder` for its batch of `round`, unless that has yet to be forwarded or a later one has been.
+pub fn repeat_batch(polls: &Polls, holder: ServerId, round: Round) {
+    let mut rounds = polls.rounds.lock();
+    // Its send precedes that of any later batch, which replaces it at the receiver.
+    if let Some((&latest_round, relayed)) = rounds.iter_mut().rfind(|(_, relayed)| relayed.is_forwarded)
+        && latest_round == round
+        && relayed.batch_requesters.insert(holder)
+    {
+        let batch = encode_parts(relayed, &polls.context.get_view().state, round, holder);
+        polls.context.send_payload(holder, Topic::Fetch, "poll forward", batch);
+    }
+}
+
+/// Asks each gateway that connects for the batch of the previous round, if that is missing and its polls can still start.
+async fn request_missed_batches(polls: &Polls) -> Infallible {
+    let (context, mut previous) = (&polls.context, ServerSet::default());
+    let mut connected = context.mesh.watch_connected();
+    loop {
+        let current = connected.borrow_and_update().clone();
+        if let Some(round) = context.get_round().checked_sub(1).filter(|&round| round >= polls.first_round)
+            && !context.has_round_time_passed(round + 1, LATEST_FIRST_POLL_RETRY_TIME)
+        {
+            for gateway in current.difference(&previous).difference(&polls.forwarded_fetches.get_senders(round)).iter()
+            {
+                context.send_payload(
+                    gateway,
+                    Topic::Reply,
+                    "share request",
+                    encode(&ReplyMessage::BatchRequest(round)),
+                );
+            }
+        }
+        previous = current;
+        if connected.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}
+
 /// Forwards the fetches of `round` for which this server is the gateway, unless it has done so. The second parts of earlier
 /// replies are due at the same time.
 pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
@@ -91,16 +143,8 @@ pub fn forward_fetches(polls: &Polls, state: &LedgerState, round: Round) {
         if std::mem::replace(&mut relayed.is_forwarded, true) {
             return;
         }
-        let encode_parts = |holder| {
-            let parts = relayed.fetches.iter().filter_map(|(&client, fetch)| {
-                let epoch = state.find_open_epoch(fetch.epoch.number)?;
-                let part =
-                    fetch.upload.get_part(epoch, SubmissionId { round, client }, epoch.find_holder_index(holder)?);
-                Some((client, epoch.number, part))
-            });
-            (holder, encode_batch(round, &parts.collect::<Vec<ForwardedPart>>()))
-        };
-        let batches = polls.context.mesh.get_connected().iter().map(encode_parts).collect();
+        let holders = polls.context.mesh.get_connected();
+        let batches = holders.iter().map(|holder| (holder, encode_parts(relayed, state, round, holder))).collect();
         rounds.retain(|&kept_round, _| kept_round + super::REPLY_ROUNDS >= round);
         batches
     };
@@ -128,6 +172,7 @@ pub async fn run_forwarding(polls: &Polls) -> Infallible {
     tokio::select! {
         biased;
         never = forward_at_deadlines(polls) => never,
+        never = request_missed_batches(polls) => never,
         never = report_copied_submissions(polls) => never,
     }
 }

@@ -42,6 +42,7 @@ use self::capacity::ScanCapacity;
 use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
 pub use self::fetches::deliver_fetch_batch;
+use self::fetches::repeat_batch;
 use self::lost_rows::RowAnnouncements;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
@@ -57,12 +58,18 @@ use crate::transport::Topic;
 
 /// The rounds after its own for which a fetch can still get replies.
 const REPLY_ROUNDS: Round = 2;
+/// A stored ledger that is more rounds behind the clock is *stale*. Its disk may be an old copy, which lacks endorsements.
+const MAX_FRESH_LEDGER_AGE: Round = 6;
 
 /// This server's work as the gateway of some clients, and as a key holder that answers fetches.
 pub struct Polls {
     context: Arc<Context>,
     epoch_keys: Arc<EpochKeys>,
     dropbox: Dropbox,
+    /// The round in which this process has started.
+    start_round: Round,
+    /// The first round in whose polls it takes part. That is the previous one, unless its ledger is stale.
+    first_round: Round,
     pub driver: AttemptDriver,
     pub forwarded_fetches: BatchInbox,
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
@@ -79,7 +86,11 @@ impl Polls {
     pub fn new(context: Arc<Context>, epoch_keys: Arc<EpochKeys>, dropbox: Dropbox, driver: AttemptDriver) -> Self {
         let (forwarded_fetches, rounds, shares_added, withheld_shares, next_long_scan, latest_endorsement) =
             Default::default();
+        let start_round = context.get_round();
+        let is_fresh = start_round.abs_diff(context.get_view().state.round) <= MAX_FRESH_LEDGER_AGE;
         Self {
+            start_round,
+            first_round: start_round.saturating_sub(is_fresh.into()),
             context,
             epoch_keys,
             dropbox,
@@ -213,6 +224,7 @@ impl Polls {
             Ok(ReplyMessage::Requests(round, pad_set, requests)) => {
                 return answer_requests(self, from, round, pad_set, requests);
             }
+            Ok(ReplyMessage::BatchRequest(round)) => return repeat_batch(self, from, round),
             Err(_) => return,
         };
         let live_servers = self.list_live_servers();

@@ -52,6 +52,8 @@ pub enum ReplyMessage {
     Shares(ReplyShares),
     /// From a gateway, for shares of that round and those pads which the receiver has withheld.
     Requests(Round, PadSet, Vec<ShareRequest>),
+    /// From a key holder that was not connected when the receiver forwarded the fetches of that round.
+    BatchRequest(Round),
 }
 
 /// A client, and a seed if the gateway needs only the checksum of the share.
