@@ -17,12 +17,12 @@ use qpost_store::StoreError;
 use crate::contacts::{BlockedMailboxes, name_senders};
 use crate::creation::{NEW_CLIENT_FILE, RESTORE_MARKER_FILE};
 use crate::error::{ClientError, Result};
-use crate::session::{CellRequests, Worker, run_session};
+use crate::session::{CellRequests, MailboxChecks, Worker, run_session};
 use crate::store::{
     COUNTERS, FORECAST, IDLE_SECONDS, IS_REVOKED, PROXY_ADDRESS, REQUIRES_TAGS, ROUND_MILLIS, SINGLE_KEY, Store,
     StoredSession, Transaction, UNKNOWN_PROXY, USAGE,
 };
-use crate::{ClientStatus, Observer};
+use crate::{ClientStatus, Observer, ReadingProgress};
 
 /// Adds a server that the client in `environment` asks for the current epoch. The server needs no trust, and a daemon may be
 /// running.
@@ -42,6 +42,7 @@ pub struct Client {
     /// `None` before the first job and after a failed one. It outlives a cancelled round loop.
     pub(crate) worker: Arc<Mutex<Option<Worker>>>,
     pub(crate) cell_requests: Arc<CellRequests>,
+    pub(crate) mailbox_checks: Arc<MailboxChecks>,
     /// A copy of the stored [`IS_REVOKED`].
     stored_revocation: Arc<AtomicBool>,
 }
@@ -71,8 +72,18 @@ impl Client {
             identity.set_requires_tags(true);
         }
         let stored_revocation = Arc::new(store.read(|records| records.get_single(IS_REVOKED))?.into());
-        let (worker, cell_requests) = Default::default();
-        Ok(Self { environment, identity, store, rounds, observer, worker, cell_requests, stored_revocation })
+        let (worker, cell_requests, mailbox_checks) = Default::default();
+        Ok(Self {
+            environment,
+            identity,
+            store,
+            rounds,
+            observer,
+            worker,
+            cell_requests,
+            mailbox_checks,
+            stored_revocation,
+        })
     }
 
     /// Submits and fetches in every round until `shutdown` completes. After an I/O error, such as a full
@@ -149,7 +160,13 @@ impl Client {
 
     /// Returns the client's state.
     pub async fn get_status(&self) -> Result<ClientStatus> {
-        self.run_blocking(Self::load_status).await
+        let mut status = self.run_blocking(Self::load_status).await?;
+        if status.reading == ReadingProgress::Complete
+            && self.list_groups().await?.iter().any(|group| group.is_catching_up)
+        {
+            status.reading = ReadingProgress::Fetching;
+        }
+        Ok(status)
     }
 
     /// Returns the client's sockets, disk, clock and entropy.
@@ -233,6 +250,9 @@ impl Client {
     }
 
     fn load_status(&self) -> Result<ClientStatus> {
+        // A check is recorded after its transaction, so the backlog below has the cells of each of these.
+        let checked_mailboxes =
+            self.mailbox_checks.list_current_mailboxes(self.rounds.clock.get_corrected_clock().get_unix_millis());
         let (mut backlog, forecast) =
             self.store.read(|records| Ok((records.load_backlog_for_status()?, records.get(FORECAST, SINGLE_KEY)?)))?;
         let directory = self.open_directory()?;
@@ -247,6 +267,16 @@ impl Client {
             self.store.read(|records| Ok((records.get_single(USAGE)?, records.get(ROUND_MILLIS, SINGLE_KEY)?)))?;
         let network = self.rounds.status.get_status();
         let unsent_message_count = counters.unsent_count.saturating_sub(queue.held_message_count);
+        // The backlog lacks an added mailbox that the ledger has refused.
+        let mut mailboxes = self.identity.iter_admissions().map(|admission| admission.get_id());
+        let is_unchecked =
+            |id| !checked_mailboxes.contains(&id) && (id == self.identity.get_id() || backlog.has_mailbox(id));
+        let pending_poll_count = backlog.count_waiting_cells(u64::MAX);
+        let reading = match pending_poll_count {
+            _ if network.is_none() || mailboxes.any(is_unchecked) => ReadingProgress::Unchecked,
+            0 => ReadingProgress::Complete,
+            _ => ReadingProgress::Fetching,
+        };
         Ok(ClientStatus {
             name: self.identity.admission.grant.value.name.clone(),
             id: self.identity.get_id(),
@@ -265,7 +295,8 @@ impl Client {
             round_millis: round_millis.or(network.as_ref().and_then(|network| network.round_millis)),
             is_revoked: self.is_revoked(&directory),
             data_usage: usage.compute_usage(self.rounds.clock.get_corrected_clock().get_unix_millis()),
-            pending_poll_count: backlog.count_waiting_cells(u64::MAX),
+            pending_poll_count,
+            reading,
             forecast,
             expired_cell_count: backlog.count_expired_cells()[0],
             expired_senders: name_mailboxes(backlog.list_expired_senders())?,

@@ -56,6 +56,7 @@ pub use qpost_store::StoreError;
 pub use qpost_store::mirror::{enable_mirrors, remove_empty_mirrors};
 pub use report::{
     Author, ClientStatus, ConversationMessage, ConversationSummary, DataUsage, Delivery, Direction, Event,
-    InboxMessage, MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, SearchResult, SenderCells,
+    InboxMessage, MailboxHealth, Observer, OutboxMessage, OutboxRecord, ReadingForecast, ReadingProgress, SearchResult,
+    SenderCells,
 };
 pub use store::{InboxFilter, MessageReference, StoredSession};

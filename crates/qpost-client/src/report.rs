@@ -220,6 +220,18 @@ pub enum MailboxHealth {
     Corrupt,
 }
 
+/// Whether all mail has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ReadingProgress {
+    /// Some mailbox has no recent authentic reply, so more mail than the known cells may wait.
+    Unchecked,
+    /// Known cells wait, or the client is searching for the earlier messages of a group.
+    Fetching,
+    /// Every mailbox has a recent reply, and nothing waits.
+    Complete,
+}
+
 /// The prospects of the waiting cells, as of the client's latest round.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadingForecast {
@@ -281,7 +293,7 @@ pub struct ClientStatus {
     pub outbox_count: u64,
     /// The messages in state `queued` or `resending` that are not held.
     pub unsent_message_count: u64,
-    /// Those, and the messages in state `saved`, which a captured committee can drop. At 0 it is safe to go offline.
+    /// Those, and the messages in state `saved`, which a captured committee can drop. At 0 staying online sends nothing more.
     pub undelivered_message_count: u64,
     /// The messages that are not sent, because their recipients are revoked, replaced or blocked, or they need a release.
     pub held_message_count: u64,
@@ -306,6 +318,8 @@ pub struct ClientStatus {
     pub data_usage: DataUsage,
     /// The cells that are in the mailbox, within retention and not fetched yet. No count or list of cells has blocked senders.
     pub pending_poll_count: u64,
+    /// Whether `pending_poll_count` is current, and whether any mail waits.
+    pub reading: ReadingProgress,
     /// `None` until the client has taken part in a round.
     pub forecast: Option<ReadingForecast>,
     /// The cells that left retention before they were fetched. Their senders resend them, unless they were restored.

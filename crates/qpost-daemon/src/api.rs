@@ -88,6 +88,7 @@ pub fn create_router(client: Client, endpoint: ApiEndpoint, lock: Arc<DeviceLock
         .route("/v1/outbox/{id}/cancel-copies", post(cancel_copies))
         .merge(conversations::create_router())
         .merge(crate::groups::create_router())
+        .merge(crate::block_effects::create_router())
         .merge(backups::create_router())
         .merge(files::create_router())
         .merge(erasure::create_router())

@@ -10,6 +10,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::keys::Secret;
 use serde::{Deserialize, Serialize};
 
+use crate::block_effects::list_block_effects;
 use crate::erasure::Lifetime;
 use crate::error::Result;
 use crate::lock::store_idle_seconds;
@@ -59,6 +60,7 @@ pub enum Command {
     GetContact(ClientId),
     ApproveKey { id: ClientId, approval: KeyApproval },
     SetBlocked { id: ClientId, is_blocked: bool },
+    ListBlockEffects(ClientId),
     ListNotices,
     Group(crate::groups::GroupCommand),
 }
@@ -191,6 +193,7 @@ pub async fn execute_command(client: &Client, command: Command) -> Result<Output
         Command::GetContact(id) => encode_json(client.get_contact(id).await?),
         Command::ApproveKey { id, approval } => encode_json(client.approve_key(id, approval).await?),
         Command::SetBlocked { id, is_blocked } => encode_json(client.set_blocked(id, is_blocked).await?),
+        Command::ListBlockEffects(id) => encode_json(list_block_effects(client, id).await?),
         Command::ListNotices => encode_json(client.list_notices().await?),
         Command::Group(command) => command.execute_on(client).await,
     }

@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod backups;
+mod block_effects;
 mod command;
 mod conversations;
 mod daemon;
@@ -31,6 +32,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 
 pub use access::LocalClient;
+pub use block_effects::BlockEffect;
 pub use daemon::{DaemonOptions, parse_proxy_address, record_pending_proxy, run_daemon};
 pub use error::DaemonError;
 use error::Result;

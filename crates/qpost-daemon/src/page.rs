@@ -35,6 +35,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("mailboxes.js", JAVASCRIPT),
     include_asset!("main.js", JAVASCRIPT),
     include_asset!("message.js", JAVASCRIPT),
+    include_asset!("presence.js", JAVASCRIPT),
     include_asset!("recipients.js", JAVASCRIPT),
     include_asset!("session.js", JAVASCRIPT),
     include_asset!("setup.html", "text/html; charset=utf-8"),

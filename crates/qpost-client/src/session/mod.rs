@@ -6,6 +6,7 @@ mod cell_requests;
 mod dispatcher;
 mod entry_keys;
 mod mail_choice;
+mod mailbox_checks;
 mod pin_check;
 mod reader;
 mod senders;
@@ -18,6 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 pub use cell_requests::CellRequests;
 use dispatcher::Dispatcher;
 use futures::{FutureExt, TryFutureExt};
+pub use mailbox_checks::MailboxChecks;
 use qpost_rounds::{EventSender, ProblemSource, PublicFiles, RoundTasks};
 use tokio::sync::mpsc;
 use worker::Job;
@@ -71,7 +73,11 @@ async fn run_worker(
             let load_worker =
                 || Worker::load(&client.identity, &client.rounds, &client.environment.entropy, &client.store);
             let mut worker = slot.take().map_or_else(load_worker, Ok)?;
-            client.store.update(|records| worker.apply_job(records, job)).inspect(|_| *slot = Some(worker))
+            let checked_fetch = worker.find_checked_fetch(&job);
+            client.store.update(|records| worker.apply_job(records, job)).inspect(|_| {
+                checked_fetch.inspect(|fetch| client.mailbox_checks.record_check(fetch));
+                *slot = Some(worker);
+            })
         })
     };
     let (status, mailbox_count) = (&client.rounds.status, client.identity.iter_admissions().count());

@@ -227,6 +227,12 @@ impl Worker {
         Ok(None)
     }
 
+    /// Returns the fetch whose mailbox reply `job` applies to the backlog.
+    pub(super) fn find_checked_fetch(&self, job: &Job) -> Option<Arc<Fetch>> {
+        let Job::OpenMailbox { fetch, sums: Some(_), .. } = job else { return None };
+        (!self.reader.is_view_superseded(&fetch.view)).then(|| fetch.clone())
+    }
+
     /// Loads the stored state, and requeues each submitted part that is not saved. A dummy may have replaced it before
     /// a crash or a failed `FinishCell`, and that dummy's results must not count for it.
     pub(super) fn load(

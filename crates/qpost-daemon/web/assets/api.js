@@ -89,6 +89,7 @@ import { fetchBytes, sendRequest } from "./session.js";
  * @property {boolean} is_revoked
  * @property {{last_day_bytes: number, total_bytes: number}} data_usage
  * @property {number} pending_poll_count
+ * @property {"unchecked" | "fetching" | "complete"} reading
  * @property {{retention_seconds: number, expiry_unix_millis: number | null, old_cell_count: number, possibly_expired_cell_count: number} | null} forecast
  * @property {number} expired_cell_count
  * @property {SenderCells[]} expired_senders
@@ -216,6 +217,9 @@ export const listNotices = () => sendRequest("GET", "notices");
 
 /** @type {(id: number, isBlocked: boolean) => Promise<Contact>} */
 export const setBlocked = (id, isBlocked) => sendRequest("POST", `contacts/${id}/block`, { is_blocked: isBlocked });
+
+/** @type {(id: number) => Promise<{group: string, description: string}[]>} */
+export const listBlockEffects = (id) => sendRequest("GET", `contacts/${id}/block-effects`);
 
 /** @type {(query: string, limit: number) => Promise<Contact[]>} */
 export const searchContacts = (query, limit) =>

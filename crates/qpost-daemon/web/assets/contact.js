@@ -1,7 +1,7 @@
 // What the page says about a contact's key, and the fingerprint dialog.
 
-import { approveKey, getContact } from "./api.js";
-import { getElement, setText, showDialog } from "./dom.js";
+import { approveKey, getContact, listBlockEffects, setBlocked } from "./api.js";
+import { createElement, getElement, setText, showDialog } from "./dom.js";
 import { describeGroup, findGroupNotice } from "./groups.js";
 
 /** @typedef {import("./api.js").Contact} Contact */
@@ -16,7 +16,7 @@ export function findNotice(contact) {
   if (contact.group) return findGroupNotice(contact.group);
   if (contact.is_blocked) {
     const text =
-      "This contact's messages are hidden, new ones are not fetched, and nothing is sent to it. It is not told.";
+      "This contact's direct messages are hidden, new ones are not fetched, and none is sent to it. It still gets what you write in a group that you share.";
     return { title: "Blocked", text, action: "Unblock" };
   }
   if (contact.replacement_id !== null) {
@@ -62,4 +62,19 @@ export async function compareFingerprints(ownId, peer) {
   getElement("accept-key").hidden = peer?.trust !== "changed";
   const decision = await showDialog("fingerprints");
   if (peer && decision) await approveKey(peer, decision === "verified");
+}
+
+/**
+ * States the effects of a block, and blocks the contact if the user confirms.
+ * @param {number} id
+ */
+export async function confirmBlock(id) {
+  const effects = await listBlockEffects(id);
+  getElement("blocking-unnoticed").hidden = effects.length > 0;
+  getElement("blocking-group-names").replaceChildren(
+    ...effects.map(({ group, description }) =>
+      createElement("li", {}, createElement("strong", {}, createElement("bdi", {}, group), ":"), ` ${description}`),
+    ),
+  );
+  if (await showDialog("blocking")) await setBlocked(id, true);
 }

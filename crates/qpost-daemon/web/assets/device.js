@@ -8,6 +8,8 @@ import { startTimers } from "./timers.js";
 
 /** The longest wait for the saving of drafts and timers before a lock. */
 const SAVE_TIMEOUT_MILLIS = 500;
+/** The longest wait for the state of the lock, which a running client answers without its disk. */
+const PROBE_TIMEOUT_MILLIS = 1000;
 /** The keys of the session storage, which outlasts the document. */
 const EXIT_KEY = "exit";
 const DRAFT_LOSS_KEY = "draft-loss";
@@ -55,6 +57,16 @@ export function showLockScreen() {
   passphraseInput.focus();
 }
 
+/** Conceals the mail for as long as the client does not answer. Only it could report a lock or a wipe by a command. */
+export async function concealIfUnresponsive() {
+  const app = getElement("app");
+  const timer = setTimeout(() => app.toggleAttribute("data-is-concealed", true), PROBE_TIMEOUT_MILLIS);
+  // A refresh reports the failure.
+  await api.getLockStatus().catch(() => {});
+  clearTimeout(timer);
+  app.removeAttribute("data-is-concealed");
+}
+
 /** @param {unknown} error */
 const describeError = (error) => `Failed: ${error instanceof Error ? error.message : error}.`;
 
@@ -87,13 +99,17 @@ async function lockClient() {
   await lockTab().catch((error) => showDevice(`Not locked: ${error.message}.`));
 }
 
+/** @type {() => Exit | null} */
+const loadExit = () => JSON.parse(sessionStorage.getItem(EXIT_KEY) ?? "null");
+
+export const isWipeRequested = () => loadExit()?.isWipe && loadExit()?.state === "requested";
+
 /**
  * Returns what the page says in place of the lock screen during and after a stop or a wipe.
  * @param {boolean} isListening Whether the client still answers.
  */
 export function findExitNotice(isListening) {
-  /** @type {Exit | null} */
-  const exit = JSON.parse(sessionStorage.getItem(EXIT_KEY) ?? "null");
+  const exit = loadExit();
   return exit && (exit.isWipe || isListening) ? exit.notice : undefined;
 }
 
@@ -103,7 +119,8 @@ export const forgetExitNotice = () => sessionStorage.removeItem(EXIT_KEY);
 function applyExit(exit) {
   if (exit.isWipe && exit.state === "confirmed") endSession();
   sessionStorage.setItem(EXIT_KEY, JSON.stringify(exit));
-  if (exit.state === "requested") return;
+  // The mail is removed at once, also if the client is slow.
+  if (exit.state === "requested") return exit.isWipe ? showExitNotice(exit.notice) : undefined;
   if (hasShownMail) return replaceDocument();
   // The lock screen has nothing to remove, and the client may exit before a new document has loaded.
   passphraseInput.value = "";

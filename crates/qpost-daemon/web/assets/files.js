@@ -1,9 +1,9 @@
 // The file of a message. Its content is untrusted: the browser saves it as bytes, and shows it only as a raster image.
 
 import { loadFileContent, recordShownFile } from "./api.js";
-import { createElement, findButton, formatCount, formatSize, getElement } from "./dom.js";
+import { confirmAction, createElement, findButton, formatCount, formatSize, getElement } from "./dom.js";
 import { describeReceiveDuration } from "./status.js";
-import { createTimerAttribute } from "./timers.js";
+import { createTimerAttribute, hasUnstartedTimer } from "./timers.js";
 
 /** The formats that can run no script, each with the offset and the bytes of its signature. */
 const IMAGE_SIGNATURES = /** @type {const} */ ([
@@ -58,6 +58,7 @@ export function createFile(message, isPeerRevoked) {
   const route = `${message.direction === "outgoing" ? "outbox" : "inbox"}/${file.id}`;
   const id = `file-${route.replace("/", "-")}`;
   const element = createElement("span", { id, class: "file", "data-route": route, "data-name": file.name });
+  if (hasUnstartedTimer(message)) element.dataset.unstartedIndex = String(file.id);
   const url = photoUrls.get(id);
   if (url)
     element.append(createElement("img", { src: url, alt: file.name, ...createTimerAttribute(message, "photo") }));
@@ -100,8 +101,13 @@ async function saveFile({ dataset }) {
   const url = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
   createElement("a", { href: url, download: dataset.name ?? "" }).click();
   setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_MILLIS);
-  const [box, index] = dataset.route?.split("/") ?? [];
-  if (box === "inbox") await recordShownFile(Number(index));
+  if (!dataset.unstartedIndex) return;
+  // A page cannot learn whether a download has finished, failed or been cancelled.
+  const text =
+    "This file disappears once its timer has ended. Check that the browser has saved it. If you cancel, it stays here.";
+  if (await confirmAction("Has the file been saved?", text, "Saved, start the timer")) {
+    await recordShownFile(Number(dataset.unstartedIndex));
+  }
 }
 
 /** @param {(action: () => unknown) => unknown} runAction */

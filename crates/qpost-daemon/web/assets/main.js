@@ -19,8 +19,16 @@ import {
   updateEditor,
   waitForSends,
 } from "./composer.js";
-import { compareFingerprints } from "./contact.js";
-import { findExitNotice, forgetExitNotice, hideLockScreen, listenToDevice, showLockScreen } from "./device.js";
+import { compareFingerprints, confirmBlock } from "./contact.js";
+import {
+  concealIfUnresponsive,
+  findExitNotice,
+  forgetExitNotice,
+  hideLockScreen,
+  isWipeRequested,
+  listenToDevice,
+  showLockScreen,
+} from "./device.js";
 import {
   clearRenderedContent,
   closeDialogs,
@@ -42,12 +50,14 @@ import { renderMailboxes } from "./mailboxes.js";
 import * as session from "./session.js";
 import { renderFailure, renderStatus } from "./status.js";
 import { Thread } from "./thread.js";
-import { sampleVisibleContent, startTimers } from "./timers.js";
+import { observeShownContent, startTimers } from "./timers.js";
 
 const REFRESH_MILLIS = 1000;
+/** The duration of a task from which the page asks whether the client answers at all. */
+const PROBE_DELAY_MILLIS = 1000;
 /** The duration of a task from which the status counts as unknown, as when the daemon is suspended. */
 const RESPONSE_TIMEOUT_MILLIS = 3000;
-/** The duration from which the page hides the mail. Only the daemon could report an idle lock, or a lock in another browser. */
+/** The duration from which the page removes the mail, which it has only concealed until then. */
 const HIDING_TIMEOUT_MILLIS = 30_000;
 
 const app = getElement("app");
@@ -83,6 +93,7 @@ function queueTask(task) {
     if (!session.hasSession()) return;
     const problem = "The client does not answer. If you suspended it with Ctrl+Z, type fg in its terminal.";
     const timers = [
+      setTimeout(concealIfUnresponsive, PROBE_DELAY_MILLIS),
       setTimeout(() => renderFailure(problem), RESPONSE_TIMEOUT_MILLIS),
       setTimeout(() => app.hidden || showSignedOut(problem, ""), HIDING_TIMEOUT_MILLIS),
     ];
@@ -153,6 +164,8 @@ function showSignedOut(reason, helpId = "link-help") {
 
 async function refreshPage() {
   const status = await api.getStatus();
+  // A request can outlast the start of a wipe.
+  if (isWipeRequested()) return;
   ownId = status.id;
   app.hidden = false;
   // `showSignedOut` empties the editor, and input to an empty one would replace the draft.
@@ -338,11 +351,6 @@ async function deleteThread(contact) {
   await closeThread(contact);
 }
 
-/** @param {api.Contact} contact */
-async function blockContact({ id }) {
-  if (await showDialog("blocking")) await api.setBlocked(id, true);
-}
-
 /** @param {(contact: api.Contact) => unknown} action An action on the open conversation. */
 async function runThreadAction(action) {
   setText("action-error", "");
@@ -387,7 +395,7 @@ async function runRefreshLoop() {
 }
 
 ignoreRepeatedClicks();
-sampleVisibleContent();
+observeShownContent();
 listenToList(queueSearch, selectThread);
 listenToComposer(() => queueAction(() => thread?.showLatestMessage()));
 listenToBackups(() => queueAction(() => {}));
@@ -395,9 +403,10 @@ listenToButton("dismiss-undecryptable", (contact) => api.dismissUndecryptableMai
 listenToButton("back", closeThread);
 listenToButton("show-fingerprints", (contact) => compareFingerprints(ownId, contact));
 listenToButton("ask-delete", deleteThread);
-listenToButton("ask-block", blockContact);
+listenToButton("ask-block", ({ id }) => confirmBlock(id));
 listenToFlooders(async (id) => {
-  if (await showDialog("blocking")) await queueAction(() => api.setBlocked(id, true));
+  await confirmBlock(id).catch(reportError);
+  await queueAction(() => {});
 });
 listenToButton("accept-contact", (contact) => api.approveKey(contact, false));
 listenToButton("load-earlier", () => thread?.addEarlierPage());

@@ -14,7 +14,7 @@ const MAX_LISTED_NAMES = 12;
 
 /**
  * A text to several people has the first of these states that one of its copies has.
- * @type {Record<import("./api.js").MessageState | "partial" | "interrupted" | "held" | "unreleased" | "unconfirmed", [label: string, explanation: string]>}
+ * @type {Record<import("./api.js").MessageState | "partial" | "interrupted" | "held" | "unreleased" | "unconfirmed" | "refused", [label: string, explanation: string]>}
  */
 const STATES = {
   queued: ["Queued", "Only on this device. Stay online until it is delivered."],
@@ -30,14 +30,22 @@ const STATES = {
   ],
   held: ["Held, not sent", "The recipient is revoked or blocked."],
   saved: ["Saved", "Some servers have it. Stay online until it is delivered."],
+  refused: [
+    "Deleted or lost by the recipient",
+    "The recipient deleted the file before it was complete, or their device lost it. It is not sent again.",
+  ],
   expired: ["Expired, never confirmed", "It is not sent again. Send it anew if it still matters."],
   unconfirmed: ["Delivered, never confirmed", "It may have expired unread. It is resent until it is confirmed."],
   delivered: ["Delivered", "The recipient's device, or those of a group's members, can fetch it."],
   read: ["On their device", "The recipient's device has fetched it. You are not told whether anybody has opened it."],
 };
 
-/** @param {Copy} copy */
-function getShownState(copy) {
+/**
+ * @param {Copy} copy
+ * @param {boolean} hasFile
+ */
+function getShownState(copy, hasFile) {
+  if (hasFile && copy.state === "expired") return "refused";
   if (copy.needs_release) return "unreleased";
   if (isUnsent(copy) && copy.is_caption_saved) return copy.is_held ? "interrupted" : "partial";
   if (copy.is_held) return "held";
@@ -57,24 +65,27 @@ export function createNameList(copies, limit = copies.length) {
   return nodes.slice(1);
 }
 
-/** @param {Copy[]} copies */
-function groupByState(copies) {
+/**
+ * @param {Copy[]} copies
+ * @param {boolean} hasFile
+ */
+function groupByState(copies, hasFile) {
   return Object.entries(STATES)
     .map(([state, [label, title]]) => ({
       state,
       label,
       title,
-      copies: copies.filter((copy) => getShownState(copy) === state),
+      copies: copies.filter((copy) => getShownState(copy, hasFile) === state),
     }))
     .filter((group) => group.copies.length > 0);
 }
 
 /**
- * @param {import("./api.js").Outgoing} message
+ * @param {import("./api.js").Message & import("./api.js").Outgoing} message
  * @param {Copy[]} copies All copies of its text, including itself.
  */
-function createProgress({ id, is_held, is_awaiting_receipts, part_count, saved_part_count }, copies) {
-  const nodes = groupByState(copies)
+function createProgress({ id, is_held, is_awaiting_receipts, part_count, saved_part_count, file }, copies) {
+  const nodes = groupByState(copies, Boolean(file))
     .slice(0, 1)
     .map(({ state, label, title }) => createElement("span", { class: "state", "data-state": state, title }, label));
   if (!copies.some(isUnsent)) return nodes;
@@ -129,7 +140,7 @@ export function createMessage(message, peer, marker, matchRange) {
     ),
     details,
   );
-  for (const group of copies.length > 1 ? groupByState(copies) : []) {
+  for (const group of copies.length > 1 ? groupByState(copies, Boolean(message.file)) : []) {
     const names = createNameList(group.copies, MAX_LISTED_NAMES);
     item.append(createElement("p", { class: "details copies" }, `${group.label}: `, ...names));
   }

@@ -31,7 +31,7 @@ export function renderStatus(status, hasGroupChange) {
   const { pending_poll_count: pendingCount, held_message_count: heldCount, mailbox, network } = status;
   peakPendingCount = pendingCount === 0 ? 0 : Math.max(peakPendingCount, pendingCount);
   const isAllDelivered = status.undelivered_message_count + heldCount === 0;
-  getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked && !hasBacklog(status));
+  getElement("status").dataset.isSafe = String(isAllDelivered && !status.is_revoked && status.reading === "complete");
   setText("offline-advice", describeQueue(status, hasGroupChange));
   setText("held-messages", describeHeldMessages(status));
   const seconds = status.forecast?.retention_seconds;
@@ -53,7 +53,7 @@ export function renderStatus(status, hasGroupChange) {
 }
 
 /**
- * What one round fetches is no backlog, and may be only receipts.
+ * What one round fetches needs no progress bar.
  * @param {import("./api.js").Status} status
  */
 const hasBacklog = (status) => peakPendingCount > FETCH_CELLS * status.cells_per_round && !status.is_revoked;
@@ -85,7 +85,8 @@ function describeHeldMessages({ held_message_count: heldCount, releasable_messag
 function describeQueue(status, hasGroupChange) {
   const { is_revoked: isRevoked, undelivered_message_count: count, held_message_count: heldCount, network } = status;
   if (isRevoked) return "The organizer has revoked this device";
-  if (count === 0 && hasBacklog(status)) return "Stay online to receive the waiting mail";
+  if (count === 0 && status.reading === "fetching") return "Stay online to receive the waiting mail";
+  if (count === 0 && status.reading === "unchecked") return "Stay online until the mailbox is checked";
   if (count === 0 && status.releasable_message_count > 0) return "Held messages wait for your decision";
   if (count === 0) return heldCount > 0 ? "Nothing more can be sent" : "Safe to go offline";
   const files = formatCount(status.stalled_file_count, "file");

@@ -7,6 +7,7 @@ import { describeTrust, findNotice } from "./contact.js";
 import { formatCount, getElement, setText, updateChildren } from "./dom.js";
 import { renderGroup } from "./groups.js";
 import { createMessage } from "./message.js";
+import { isConversationVisible } from "./presence.js";
 
 /** @typedef {import("./api.js").Message} Message */
 
@@ -166,7 +167,7 @@ export class Thread {
 
   recordSeenMessages() {
     if (getElement("messages").hasChildNodes()) this.#scrollTop = history.scrollTop;
-    if (document.hidden || document.querySelector("dialog[open]")) return;
+    if (!isConversationVisible()) return;
     const view = history.getBoundingClientRect();
     for (const { position } of this.#messages) {
       const bottom = document.querySelector(`#message-${position} .text`)?.getBoundingClientRect().bottom ?? 0;

@@ -1,12 +1,15 @@
-// Starts the timer of a disappearing message once its content has really been on the screen.
+// Starts the timer of a disappearing message once its content has really been on the screen, in front of the user.
 
 import { recordShownFile, recordShownMessages } from "./api.js";
 import { getElement } from "./dom.js";
+import { isConversationVisible, listenToInput } from "./presence.js";
 
 /** @typedef {[start: number, end: number]} Interval A vertical part of an element, in fractions of its height. */
 
 /** A part of an element counts as shown if two consecutive samples find it visible at one position, so scrolling past it does not. */
 const SAMPLE_MILLIS = 400;
+/** The time after an input in which the user counts as present. What appears later waits for the next input. */
+const PRESENCE_MILLIS = 2000;
 /** The pixels of a text that need not be shown at each gap. They are fewer than its padding. */
 const GAP_TOLERANCE = 8;
 
@@ -15,6 +18,12 @@ const GAP_TOLERANCE = 8;
  * @type {Map<Element, [...Interval, top: number]>}
  */
 let visibleIntervals = new Map();
+/**
+ * The parts that the latest two samples found at one position.
+ * @type {[Element, Interval][]}
+ */
+let restingIntervals = [];
+let inputMillis = Number.NEGATIVE_INFINITY;
 /** @type {WeakMap<Element, Interval[]>} */
 const shownIntervals = new WeakMap();
 /**
@@ -23,6 +32,10 @@ const shownIntervals = new WeakMap();
  */
 const shownIndices = { text: new Set(), photo: new Set() };
 
+/** @param {import("./api.js").Message} message */
+export const hasUnstartedTimer = ({ direction, timer }) =>
+  direction === "incoming" && Boolean(timer?.lifetime_seconds) && !timer?.expiry_unix_millis;
+
 /**
  * Returns the attribute that marks the element of `content`, if showing that starts the timer of `message`.
  * @param {import("./api.js").Message} message
@@ -30,8 +43,8 @@ const shownIndices = { text: new Set(), photo: new Set() };
  * @returns {Record<string, string>}
  */
 export function createTimerAttribute(message, content) {
-  const { timer, file } = message;
-  if (message.direction !== "incoming" || !timer?.lifetime_seconds || timer.expiry_unix_millis) return {};
+  const { file } = message;
+  if (message.direction !== "incoming" || !hasUnstartedTimer(message)) return {};
   const isFileUsable = file && !(file.is_cancelled || file.is_damaged || (file.is_stalled && !file.is_complete));
   return content === "text" && isFileUsable ? {} : { "data-timer-index": String(message.index) };
 }
@@ -65,11 +78,23 @@ function addShownInterval(element, interval) {
   return merged.some(([start, end]) => start <= tolerance && end >= 1 - tolerance);
 }
 
-export function sampleVisibleContent() {
+function recordRestingContent() {
+  for (const [element, interval] of restingIntervals.splice(0).filter(([element]) => element.isConnected)) {
+    const index = Number(element.getAttribute("data-timer-index"));
+    if (element instanceof HTMLImageElement) {
+      // The user has asked for the photo, so any part of it counts, unless the browser cannot decode it.
+      if (element.naturalWidth > 0) shownIndices.photo.add(index);
+    } else if (addShownInterval(element, interval)) {
+      shownIndices.text.add(index);
+    }
+  }
+}
+
+function sampleVisibleContent() {
   setTimeout(sampleVisibleContent, SAMPLE_MILLIS);
   const previousIntervals = visibleIntervals;
-  visibleIntervals = new Map();
-  if (document.hidden || document.querySelector("dialog[open]")) return;
+  [visibleIntervals, restingIntervals] = [new Map(), []];
+  if (!isConversationVisible()) return;
   const view = getElement("history").getBoundingClientRect();
   for (const element of document.querySelectorAll("[data-timer-index]")) {
     const { top, bottom, height } = element.getBoundingClientRect();
@@ -81,13 +106,15 @@ export function sampleVisibleContent() {
     if (top !== previousTop) continue;
     /** @type {Interval} */
     const interval = [Math.max(start, previousStart), Math.min(end, previousEnd)];
-    if (interval[0] >= interval[1]) continue;
-    const index = Number(element.getAttribute("data-timer-index"));
-    if (element instanceof HTMLImageElement) {
-      // The user has asked for the photo, so any part of it counts, unless the browser cannot decode it.
-      if (element.naturalWidth > 0) shownIndices.photo.add(index);
-    } else if (addShownInterval(element, interval)) {
-      shownIndices.text.add(index);
-    }
+    if (interval[0] < interval[1]) restingIntervals.push([element, interval]);
   }
+  if (performance.now() - inputMillis < PRESENCE_MILLIS) recordRestingContent();
+}
+
+export function observeShownContent() {
+  listenToInput(() => {
+    inputMillis = performance.now();
+    if (isConversationVisible()) recordRestingContent();
+  });
+  sampleVisibleContent();
 }

@@ -78,6 +78,9 @@ export async function waitForRefresh(page) {
   for (let count = 0; count < 2; count++) await page.waitForResponse(/status$/);
 }
 
+/** @param {Page} page The page that gets an input without an effect, as from a user who reads it. */
+export const simulatePresence = (page) => page.keyboard.press("Shift");
+
 /**
  * Applies `modify` to the JSON body of each response to a GET of `url`. Returns the function that ends this.
  * @param {Page} page

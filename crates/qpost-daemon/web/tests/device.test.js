@@ -16,6 +16,7 @@ import {
   PHONE,
   retryUntilSuccess,
   sendFromPage,
+  simulatePresence,
   waitForRefresh,
 } from "./browser.js";
 
@@ -63,7 +64,7 @@ async function unlockPage() {
 }
 
 before(async () => {
-  [daemon] = await network.startWithClients({ ana: "Ana" });
+  [daemon] = await network.startWithClients({ ana: "Ana", ben: "Ben" });
   await retryUntilSuccess(() => sendToAna("first secret"));
   page = await openClientPage("ana", PHONE);
   await openConversation();
@@ -203,6 +204,7 @@ test("only a message that was wholly on the screen starts its timer, also after 
   await retryUntilSuccess(async () => assert.deepEqual(await listStates(), [false, false, false]));
   await page.getByRole("button", { name: /^client0 4 unread/ }).click();
   await page.locator(".received .text", { hasText: "last" }).waitFor();
+  const presenceTimer = setInterval(() => simulatePresence(page), 300).unref();
   await page.locator("#history").evaluate(async (history) => {
     // The timers run in order, so the view moves between any two samples, also on a busy machine.
     for (let top = history.scrollTop; top < history.scrollHeight - history.clientHeight + 5; top += 5) {
@@ -211,6 +213,7 @@ test("only a message that was wholly on the screen starts its timer, also after 
     }
   });
   for (let count = 0; count < 2; count++) await waitForRefresh(page);
+  clearInterval(presenceTimer);
   assert.deepEqual(await listStates(), [false, false, false], "a passed or partly shown message started its timer");
   await retryUntilSuccess(async () => {
     // Each step keeps a part of the last message on the screen for a whole refresh.
@@ -220,6 +223,7 @@ test("only a message that was wholly on the screen starts its timer, also after 
       history.scrollBy(0, offset > -1 ? history.scrollHeight : Math.max(offset, 20 - history.clientHeight));
     });
     await waitForRefresh(page);
+    await simulatePresence(page);
     assert.ok((await listStates())[2]);
   });
   assert.deepEqual(await listStates(), [false, false, true]);
@@ -234,6 +238,30 @@ test("only a message that was wholly on the screen starts its timer, also after 
   await page.locator("#unread").waitFor({ state: "hidden" });
   await waitForRefresh(page);
   assert.deepEqual(await listStates(), [false, false, true, false, false]);
+});
+
+test("a message starts its timer neither in a window without the focus, nor before the user's next input", async () => {
+  const hasTimerStarted = async () => {
+    for (let count = 0; count < 2; count++) await waitForRefresh(page);
+    return (await listTimerStates("ana", "unattended"))[0];
+  };
+  await page.locator("#history").evaluate((history) => history.scrollTo(0, history.scrollHeight));
+  for (let count = 0; count < 2; count++) await waitForRefresh(page);
+  await sendToAna("unattended");
+  await page.locator(".received .text", { hasText: "unattended" }).scrollIntoViewIfNeeded();
+  assert.equal(await hasTimerStarted(), false, "the timer started without a user");
+  // A headless browser gives every page the focus.
+  await page.evaluate(() => Object.defineProperty(document, "hasFocus", { value: () => false, configurable: true }));
+  await sendToAna("covered");
+  await page.locator(".received .text", { hasText: "covered" }).scrollIntoViewIfNeeded();
+  await page.mouse.move(100, 100, { steps: 5 });
+  assert.equal(await hasTimerStarted(), false, "the timer started in a covered window");
+  assert.equal(await page.locator("#unread-text").textContent(), "1 unread message");
+  await page.evaluate(() => Reflect.deleteProperty(document, "hasFocus"));
+  await retryUntilSuccess(async () => {
+    await simulatePresence(page);
+    assert.deepEqual(await listTimerStates("ana", "unattended"), [true]);
+  });
 });
 
 test("a lifetime is set although the contact has changed it while the dialog showed the same one", async () => {
@@ -251,12 +279,16 @@ test("a lifetime is set although the contact has changed it while the dialog sho
 test("a tab hides the mail while a suspended client cannot report a lock in another browser", async () => {
   daemon?.kill("SIGSTOP");
   try {
+    // The command that wipes a suspended client ends after 10 s, and the page removes the mail after 30 s.
+    await page.locator("#app[data-is-concealed]").waitFor({ timeout: 9000 });
+    for (const selector of ["nav", "#conversation"])
+      assert.equal(await page.locator(selector).evaluate((element) => getComputedStyle(element).opacity), "0");
     await page.locator("#signed-out", { hasText: "The client does not answer" }).waitFor();
     assert.doesNotMatch(await page.content(), /client0|Ana\b|unseen/);
   } finally {
     daemon?.kill("SIGCONT");
   }
-  await page.locator(".received .text", { hasText: "unseen" }).waitFor();
+  await page.locator("#app:not([data-is-concealed]) .received .text", { hasText: "unseen" }).waitFor();
 });
 
 test("a tab that gets no notice of the client's stop keeps no name or draft in its DOM", async () => {
@@ -291,6 +323,24 @@ test("input delays the idle lock, and polling and arriving mail do not", async (
     .getByRole("heading", { name: "qpost is locked" })
     .waitFor()
     .finally(() => clearInterval(timer));
+});
+
+test("a wipe removes the mail from every tab before the client answers", async () => {
+  await retryUntilSuccess(() => network.runQpost("send --dir net/clients/client0 Ben", "secret of Ben"));
+  const firstTab = await openClientPage("ben", PHONE);
+  const tabs = [firstTab, await openTab(firstTab.context(), await network.runQpost("web --dir ben"))];
+  for (const tab of tabs) await tab.getByText("secret of Ben").waitFor();
+  // The client still answers every other request.
+  await firstTab.route(/wipe$/, () => {});
+  await firstTab.getByRole("button", { name: "Protect this device" }).click();
+  await firstTab.getByRole("button", { name: "Wipe", exact: true }).click();
+  await firstTab.getByRole("button", { name: "Erase everything" }).click();
+  for (const tab of tabs) {
+    await waitForRefresh(tab);
+    assert.ok(await tab.getByText("The client has not confirmed the wipe yet.").isVisible());
+    assert.ok(await tab.locator("#app").isHidden());
+  }
+  await firstTab.context().close();
 });
 
 test("a locked client is wiped without its passphrase, and each tab says so once", async () => {

@@ -14,6 +14,7 @@ import {
   openClientPage,
   PHONE,
   retryUntilSuccess,
+  simulatePresence,
   waitForRefresh,
 } from "./browser.js";
 
@@ -163,7 +164,19 @@ test("several dropped files are refused, also on the search field, and so is a l
   await sender.getByText("which closed the file").waitFor();
 });
 
-test("the timer of a photo or a file starts only once it is shown or saved", async () => {
+test("a file that its recipient has deleted is not called expired, and has no advice to resend it", async () => {
+  // The real refusal would wait for a receipt, whose cycle has 40 rounds.
+  const expireMessages = (/** @type {object[]} */ messages) =>
+    messages.map((message) => ({ ...message, state: "expired" }));
+  const restoreMessages = await modifyResponses(sender, /messages\?/, expireMessages);
+  const state = sender.locator(".message", { hasText: "IMG_1.JPG" }).locator(".state");
+  await state.filter({ hasText: /Expired|Deleted/ }).waitFor();
+  assert.equal(await state.textContent(), "Deleted or lost by the recipient");
+  assert.doesNotMatch(String(await state.getAttribute("title")), /send it (anew|again)/i);
+  restoreMessages();
+});
+
+test("the timer of a photo or a file starts only once it is shown, or its saving is confirmed", async () => {
   await network.runQpost("disappear --dir ana client0 1h");
   const base64 = await sender.evaluate(() => document.createElement("canvas").toDataURL().split(",")[1] ?? "");
   const contents = { "shown.png": Buffer.from(base64, "base64"), "saved.txt": "text", "false.png": "no photo" };
@@ -180,9 +193,20 @@ test("the timer of a photo or a file starts only once it is shown or saved", asy
   await getFile("shown.png").getByRole("button", { name: "Show photo" }).click();
   await retryUntilSuccess(async () => {
     await recipient.getByRole("img", { name: "shown.png" }).scrollIntoViewIfNeeded();
+    await simulatePresence(recipient);
     assert.equal(await listStates(), "true,false,false");
   });
+  const download = recipient.waitForEvent("download");
+  await getFile("saved.txt").getByRole("button", { name: "Save" }).click();
+  await (await download).cancel();
+  for (let count = 0; count < 2; count++) await waitForRefresh(recipient);
+  assert.equal(await listStates(), "true,false,false", "a cancelled download started the timer");
+  await checkView(recipient, "file-saved");
+  await recipient.getByRole("dialog").getByRole("button", { name: "Cancel" }).click();
+  await waitForRefresh(recipient);
+  assert.equal(await listStates(), "true,false,false");
   await saveFile(getFile("saved.txt"));
+  await recipient.getByRole("button", { name: "Saved, start the timer" }).click();
   await retryUntilSuccess(async () => assert.equal(await listStates(), "true,true,false"));
 });
 

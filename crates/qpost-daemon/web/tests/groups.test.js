@@ -86,6 +86,33 @@ test("an editor forwards a received message to the group, and Enter alone forwar
   await member.locator("#messages li", { hasText: /Forwarded from client0.*The bridge is closed/s }).waitFor();
 });
 
+test("the Block dialog states the effect on each shared group", async () => {
+  for (const [page, name, expectedEffect] of /** @type {const} */ ([
+    [owner, "Ben", /They are removed from your group, and they and the other members are told/],
+    [owner, "client0", /They are removed from your group, and the other members are told/],
+    [member, "Ana", /They own this group/],
+    [member, "client0", /They still get what you write in this group/],
+  ])) {
+    await page.locator("#back").click();
+    await page.getByRole("searchbox").fill(name);
+    await page
+      .locator("#entries .name", { hasText: new RegExp(`^${name}$`) })
+      .first()
+      .click();
+    await clickButton(page, "Block contact");
+    const text = await page.getByRole("dialog").innerText();
+    assert.ok(text.includes(GROUP_NAME) && !/not told|nothing is sent/.test(text), text);
+    assert.match(text, expectedEffect);
+    await checkView(page, "blocking-shared-group");
+    await clickButton(page, "Cancel");
+  }
+  for (const page of [owner, member]) {
+    await page.locator("#back").click();
+    await page.getByRole("searchbox").fill("");
+    await openConversation(page, GROUP_NAME);
+  }
+});
+
 test("a text whose writer has a changed key has a warning", async () => {
   /** @param {{author?: object}[]} messages */
   const changeKeys = (messages) =>

@@ -6,6 +6,7 @@ import {
   checkErrorsAndRequests,
   checkView,
   DESKTOP,
+  modifyResponses,
   network,
   openClientPage,
   openPage,
@@ -181,6 +182,22 @@ test("a deleted conversation leaves the page and the inbox", async () => {
   await editor.getByRole("button", { name: "Delete", exact: true }).click();
   await editor.getByRole("button", { name: /ليلى/ }).waitFor({ state: "detached" });
   assert.ok(!(await network.runQpost("inbox --dir kiona")).includes(ARABIC));
+});
+
+test("going offline is safe only once the mailbox is checked and no part waits", async () => {
+  for (const [reading, advice] of Object.entries({
+    unchecked: "Stay online until the mailbox is checked",
+    fetching: "Stay online to receive the waiting mail",
+    complete: "Safe to go offline",
+  })) {
+    const counts = { undelivered_message_count: 0, held_message_count: 0, pending_poll_count: 0 };
+    const modifyStatus = (/** @type {object} */ status) => ({ ...status, ...counts, reading, name: reading });
+    const restoreStatus = await modifyResponses(editor, /status$/, modifyStatus);
+    await editor.locator("#own-contact", { hasText: reading }).waitFor();
+    assert.equal(await editor.locator("#offline-advice").textContent(), advice);
+    assert.equal(await editor.locator("#status").getAttribute("data-is-safe"), String(reading === "complete"));
+    restoreStatus();
+  }
 });
 
 test("a backlog shows its progress", async () => {

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Result, ensure};
-use qpost_client::ContactCard;
+use qpost_client::{ContactCard, escape_line};
 use qpost_daemon::LocalClient;
 
 use super::mail::describe_cancellation;
@@ -16,7 +16,12 @@ pub fn set_blocked(
     is_blocked: bool,
     cancels_held: bool,
 ) -> Result<ContactCard> {
+    // The block changes the members, from which these follow.
+    let effects = if is_blocked { client.list_block_effects(card.id)? } else { Vec::new() };
     let card = if is_blocked { client.set_blocked(card.id, true)? } else { card };
+    for effect in effects {
+        print_remark(format!("\"{}\": {}", escape_line(&effect.group), effect.description));
+    }
     let messages = client.list_outbox()?.into_iter().filter(|message| message.to_id == card.id && card.is_blocked);
     // A message whose cell has no outcome yet is held if that fails.
     let messages = messages.filter(|message| message.state.is_unsent() && !message.delivery.needs_release);

@@ -303,7 +303,7 @@ fn describe_status(status: &ClientStatus) -> Vec<(&'static str, String)> {
             add_field("problem", problem);
         }
     }
-    add_field("inbox", &format!("{} messages, {} cells still to fetch", status.inbox_count, status.pending_poll_count));
+    add_field("inbox", &format!("{} messages, {}", status.inbox_count, super::reading::describe_waiting_mail(status)));
     describe_reading(status).iter().for_each(|(label, value)| add_field(label, value));
     if let Some(warning) = status.describe_flooders() {
         add_field("flood", &warning);

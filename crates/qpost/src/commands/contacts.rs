@@ -31,7 +31,7 @@ pub struct ContactsArgs {
     /// Send the contact receipts, and use its key even if it has changed, without comparing fingerprints
     #[arg(long, group = "action", requires = "name")]
     accept: bool,
-    /// Hide the contact's messages, and send it nothing; it is not told
+    /// Hide the contact's messages, and send it no direct one; prints the effect on each group that you share
     #[arg(long, group = "action", requires = "name")]
     block: bool,
     /// Undo --block, fetch the messages that have arrived since, and send those that it holds; a terminal asks first

@@ -3,7 +3,19 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use indicatif::HumanDuration;
-use qpost_client::ClientStatus;
+use qpost_client::{ClientStatus, ReadingProgress};
+
+/// Returns what the client knows of the mail that it has not fetched.
+pub fn describe_waiting_mail(status: &ClientStatus) -> String {
+    match (status.reading, status.pending_poll_count) {
+        (ReadingProgress::Unchecked, 0) => "and more may wait: the mailbox has no recent check".to_owned(),
+        (ReadingProgress::Unchecked, count) => {
+            format!("at least {count} cells still to fetch: the mailbox has no recent check")
+        }
+        (ReadingProgress::Fetching, 0) => "and the search for the earlier messages of a group continues".to_owned(),
+        (_, count) => format!("{count} cells still to fetch"),
+    }
+}
 
 /// Returns the status lines about the retention and the expiry of waiting mail.
 pub fn describe_reading(status: &ClientStatus) -> Vec<(&'static str, String)> {

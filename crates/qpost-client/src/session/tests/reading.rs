@@ -2,7 +2,7 @@
 
 use super::servers::Observation;
 use super::*;
-use crate::MailboxHealth;
+use crate::{MailboxHealth, ReadingProgress};
 
 /// These rows overflow a mailbox.
 pub(super) const JUNK_ROWS: usize = 50;
@@ -210,4 +210,27 @@ fn successor_waits_through_an_outage_of_several_retention_periods() {
     network.simulation.restart_host(network.clients[0].host);
     network.run_rounds(10.0);
     assert_eq!(network.list_texts(1), ["first", "second"]);
+}
+
+#[test]
+fn reading_is_complete_only_with_a_recent_mailbox_reply_and_no_waiting_cell() {
+    let mut network = Network::new(2);
+    network.add_faults(&Vec::from_iter((20..30).map(|round| (round, Fault::CorruptReplies))));
+    network.run_rounds(4.0);
+    assert_eq!(network.get_status(1).reading, ReadingProgress::Complete);
+    network.simulation.crash_host(network.clients[1].host);
+    network.queue_message(0, 1, "waiting text");
+    network.run_rounds(4.0);
+    network.simulation.restart_host(network.clients[1].host);
+    let mut states = Vec::new();
+    for _ in 0..80 {
+        network.run_rounds(0.1);
+        states.push((network.get_status(1).reading, network.list_texts(1).len()));
+    }
+    states.dedup();
+    let expected_states =
+        [(ReadingProgress::Unchecked, 0), (ReadingProgress::Fetching, 0), (ReadingProgress::Complete, 1)];
+    assert_eq!(states, expected_states);
+    network.run_rounds(12.0);
+    assert_eq!(network.get_status(1).reading, ReadingProgress::Unchecked, "the latest authentic reply is outdated");
 }

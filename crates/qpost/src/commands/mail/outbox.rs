@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanDuration;
-use qpost_client::{Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord, is_group_id};
+use qpost_client::{
+    Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord, ReadingProgress, is_group_id,
+};
 
 use super::erasure::describe_timer;
 use super::escape_line;
@@ -158,7 +160,7 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
                 .to_owned()
         }
         MessageState::Expired if has_file => {
-            "the recipient deleted or lost it before the file was complete; send it again if it still matters"
+            "the recipient deleted the file before it was complete, or its device lost it; it is not sent again"
                 .to_owned()
         }
         state if state.is_unsent() && message.delivery.is_caption_saved => {
@@ -179,7 +181,12 @@ pub fn describe_queue(status: &ClientStatus) -> String {
             return "this device is revoked and sends nothing; ask the organizer for a new invitation".to_owned();
         }
         0 if status.held_message_count > 0 => "nothing more can be sent".to_owned(),
-        0 => "all delivered, so it is safe to go offline".to_owned(),
+        0 => match status.reading {
+            _ if status.network.is_none() => "all delivered".to_owned(),
+            ReadingProgress::Unchecked => "all delivered; stay online until the mailbox is checked".to_owned(),
+            ReadingProgress::Fetching => "all delivered; stay online to receive the waiting mail".to_owned(),
+            ReadingProgress::Complete => "all delivered, so it is safe to go offline".to_owned(),
+        },
         count if status.stalled_file_count > 0 => format!(
             "{count} not delivered yet, so {action}; {} file(s) wait until their recipients confirm earlier ones",
             status.stalled_file_count

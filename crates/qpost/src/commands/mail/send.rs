@@ -316,6 +316,7 @@ fn describe_pending(
         (_, MessageState::Read)
         | (AwaitedState::Saved | AwaitedState::Delivered, MessageState::Delivered)
         | (AwaitedState::Saved, MessageState::Saved) => Ok(None),
+        (_, MessageState::Expired) if message.file.is_some() => bail!("message {id} has not arrived{details}"),
         (_, MessageState::Expired) => bail!("message {id} has expired{details}"),
         _ if message.delivery.is_unconfirmed => bail!("message {id} has no receipt{details}"),
         _ if message.delivery.is_held => bail!("message {id} is not sent{details}"),
