@@ -38,6 +38,8 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [A client's bytes](client-bytes.md)
 - [A fetch's redundancy on request](deferred-redundancy.md)
 - [Dealing by upload](dealer-turns.md)
+- [Relays and pieces after a failure](bounded-forwarding.md)
+- [Syndrome replies](syndrome-replies.md)
 - [An hour of short rounds](soak.md)
 
 ## Writing

@@ -2,22 +2,13 @@
 
 use crate::interpolation::compute_weights;
 use crate::polynomial::evaluate_polynomial;
-use crate::{Fp, Matrix, add_products, add_scaled, dot_product};
+use crate::{Fp, Matrix, add_scaled, dot_product};
 
 /// Returns the matrix whose kernel is the set of value vectors, at the distinct `points`, of the
 /// polynomials of at most `degree`. It has `points.len() - degree - 1` rows, or none if there are
 /// no surplus points.
 pub fn compute_parity_matrix(points: &[Fp], degree: usize) -> Matrix {
-    let mut matrix = Matrix::zeros(points.len().saturating_sub(degree + 1), points.len());
-    let mut row = compute_weights(points);
-    for index in 0..matrix.row_count() {
-        if index > 0 {
-            row.fill(Fp::ZERO);
-            add_products(&mut row, matrix.row(index - 1), points);
-        }
-        matrix.row_mut(index).copy_from_slice(&row);
-    }
-    matrix
+    Matrix::from_weighted_powers(points.len().saturating_sub(degree + 1), points, &compute_weights(points))
 }
 
 /// Returns the ascending indices of the `values` that differ from the nearest polynomial of at most

@@ -22,7 +22,7 @@ pub fn get_lane_points(count: usize) -> Vec<Fp> {
 }
 
 /// Returns, for each of `targets`, the product of its nonzero differences from `points`.
-fn multiply_differences(targets: &[Fp], points: &[Fp]) -> Vec<Fp> {
+pub fn multiply_differences(targets: &[Fp], points: &[Fp]) -> Vec<Fp> {
     let mut products = vec![Fp::ONE; targets.len()];
     for &point in points {
         multiply_by_differences(&mut products, targets, point);

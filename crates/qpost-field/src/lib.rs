@@ -17,9 +17,11 @@ pub use element::{Fp, batch_invert};
 pub use encoding::{Elements, FieldError, decode_elements, encode_elements, pack_bytes, unpack_bytes};
 pub use interpolation::{
     PackedDealer, compute_interpolation_matrix, get_lane_point, get_lane_points, get_party_point, invert_vandermonde,
+    multiply_differences,
 };
 pub use kernels::{add_assign, add_products, add_scaled, dot_product, multiply_matrices};
 pub use matrix::Matrix;
+pub use polynomial::multiply_linear_factors;
 pub use prf::Prf;
 pub use roots::find_roots_from_power_sums;
 pub use weighted_sums::{Term, add_weighted_powers, decode_weighted_sums};

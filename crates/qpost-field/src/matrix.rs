@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Index, IndexMut};
 
-use crate::{Fp, multiply_matrices};
+use crate::{Fp, add_products, multiply_matrices};
 
 /// A dense row-major matrix. `Debug` prints only its dimensions. Methods panic on an index that is
 /// out of range and on dimensions that do not match.
@@ -33,6 +33,19 @@ impl Matrix {
             elements.extend((0..column_count).map(|column| compute_element(row, column)));
         }
         Self { row_count, column_count, elements }
+    }
+
+    /// Returns the matrix whose row e has `weights[j] * points[j]^e` in column j.
+    pub fn from_weighted_powers(row_count: usize, points: &[Fp], weights: &[Fp]) -> Self {
+        let (mut matrix, mut row) = (Self::zeros(row_count, points.len()), weights.to_vec());
+        for index in 0..row_count {
+            if index > 0 {
+                row.fill(Fp::ZERO);
+                add_products(&mut row, matrix.row(index - 1), points);
+            }
+            matrix.row_mut(index).copy_from_slice(&row);
+        }
+        matrix
     }
 
     /// Returns the number of rows.

@@ -14,8 +14,8 @@ pub(crate) fn evaluate_polynomial(coefficients: &[Fp], points: &[Fp]) -> Vec<Fp>
     values
 }
 
-/// Returns the monic polynomial whose roots are `roots`.
-pub(crate) fn multiply_linear_factors(roots: &[Fp]) -> Vec<Fp> {
+/// Returns the coefficients of the monic polynomial whose roots are `roots`, constant term first.
+pub fn multiply_linear_factors(roots: &[Fp]) -> Vec<Fp> {
     let mut product = vec![Fp::ONE];
     for &root in roots {
         let previous = product.clone();

@@ -35,6 +35,7 @@ pub mod schedule;
 pub mod selector;
 pub mod statement;
 pub mod submission;
+pub mod syndrome_code;
 pub mod table;
 pub mod window;
 pub mod wire;
