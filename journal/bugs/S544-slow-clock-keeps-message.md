@@ -5,8 +5,7 @@ its expiry.
 
 **Cause.** A pause of about the clock's lag looked like a correction of that clock, which must shorten no timer.
 
-**Fix.** Within one boot, timers count the uptime, which Linux continues during a suspension. Only the rest of the device clock's
-change can be a correction. A step back therefore no longer hides the time since the last write either.
+**Fix.** Within one boot, timers count the uptime, which Linux continues during a suspension. A step back therefore no longer hides the time since the last write either.
 
 A model that tested this fix erased messages with one command in a time namespace, whose uptime has an offset (L630). That offset is now subtracted.
 
@@ -22,4 +21,4 @@ is off for 61 minutes, or for 3 minutes during which the clock is corrected. The
 cases, so no offline client can erase the message in only the first. Keeping it is late by at most the lag, until the client is
 online. `stopped_client_with_a_slow_clock_erases_a_due_message` is expected to fail.
 
-**Rejected.** Ignoring a step forward within a boot: a paused virtual machine has no other sign of the pause, and would keep its messages.
+**Rejected at first.** Ignoring a step forward within a boot, because a paused virtual machine has no other sign of the pause. [L1070](L1070-forward-step-erases-mail.md) reversed that.

@@ -28,19 +28,20 @@ pub struct BootTime {
 }
 
 #[cfg(target_os = "linux")]
-fn read_boot_time() -> Option<BootTime> {
+fn read_uptime_millis() -> Option<u64> {
     static OFFSET_MILLIS: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
         parse_boot_offset_millis(&std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default()).unwrap_or(0)
     });
+    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
+    Some((uptime.as_millis() as u64).saturating_sub_signed(*OFFSET_MILLIS))
+}
+
+fn read_boot_time() -> Option<BootTime> {
     static BOOT_ID: std::sync::LazyLock<Option<u128>> = std::sync::LazyLock::new(|| {
         let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
         u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
     });
-    let uptime = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Boottime)).ok()?;
-    Some(BootTime {
-        boot_id: (*BOOT_ID)?,
-        uptime_millis: (uptime.as_millis() as u64).saturating_sub_signed(*OFFSET_MILLIS),
-    })
+    Some(BootTime { uptime_millis: read_uptime_millis()?, boot_id: (*BOOT_ID)? })
 }
 
 /// Returns what a time namespace with these `offsets` adds to the uptime. Its processes have the boot identifier of the host.
@@ -51,7 +52,7 @@ fn parse_boot_offset_millis(offsets: &str) -> Option<i64> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_boot_time() -> Option<BootTime> {
+fn read_uptime_millis() -> Option<u64> {
     None
 }
 
@@ -94,6 +95,12 @@ impl Clock {
     /// Returns `None` if this clock is virtual, or the operating system does not identify its boots.
     pub fn get_boot_time(&self) -> Option<BootTime> {
         if self.is_virtual() { None } else { read_boot_time() }
+    }
+
+    /// Returns a time for durations within one boot, also between two processes. It is the uptime, which no step of this clock
+    /// changes. If this clock is virtual, or the operating system is not Linux, it is the Unix time.
+    pub fn get_steady_millis(&self) -> u64 {
+        if self.is_virtual() { None } else { read_uptime_millis() }.unwrap_or_else(|| self.get_unix_millis())
     }
 
     /// Returns once the clock reads `unix_millis` or later.

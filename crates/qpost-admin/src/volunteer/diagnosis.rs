@@ -79,7 +79,9 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         action: "correct that line, or the server cannot start".to_owned(),
     });
     let mut findings = match &file {
-        Some(file) => list_status_findings(&file.status, unix_millis, &endpoint.address),
+        Some(file) => {
+            list_status_findings(&file.status, file.compute_current_unix_millis(&environment.clock), &endpoint.address)
+        }
         None if is_running && is_paused => Vec::new(),
         None if is_running => {
             let bootstrap = config?.parse_bootstrap()?;
@@ -116,9 +118,10 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
         protocol_version: PROTOCOL_VERSION,
         is_running,
         is_helping: !findings.iter().any(|finding| finding.is_blocking),
-        is_reachable: file
-            .as_ref()
-            .and_then(|file| find_reachability(&ServerStatus { unix_millis, ..file.status.clone() })),
+        is_reachable: file.as_ref().and_then(|file| {
+            let unix_millis = file.compute_current_unix_millis(&environment.clock);
+            find_reachability(&ServerStatus { unix_millis, ..file.status.clone() })
+        }),
         findings,
         disk_bytes: entries.filter(|metadata| metadata.is_file()).map(|metadata| metadata.len()).sum(),
         available_disk_bytes,
@@ -130,7 +133,7 @@ pub async fn diagnose_server(directory: &Path) -> Result<ServerDiagnosis, AdminE
 }
 
 fn project_monthly_bytes(file: &StatusFile) -> Option<ByteCounts> {
-    let uptime_millis = file.status.unix_millis.checked_sub(file.start_unix_millis)?;
+    let uptime_millis = file.steady_millis.checked_sub(file.start_steady_millis)?;
     let scale_bytes = |bytes: u64| (bytes as f64 * MONTH_MILLIS / uptime_millis as f64) as u64;
     let ByteCounts { sent, received } = file.status.socket_bytes;
     let has_enough_data = uptime_millis / STALE_ROUNDS > file.status.round_millis;

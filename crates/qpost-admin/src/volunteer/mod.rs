@@ -112,11 +112,7 @@ pub async fn run_server_directory(
         tokio::spawn(metrics::serve_metrics(listener, receiver.clone()));
     }
     StatusFile::reset_files(directory, traffic_limit)?;
-    tokio::spawn(status_file::write_updates(
-        directory.to_owned(),
-        environment.clock.get_unix_millis(),
-        receiver.clone(),
-    ));
+    tokio::spawn(status_file::write_updates(directory.to_owned(), environment.clock.clone(), receiver.clone()));
 
     let observer = Arc::new(StatusObserver(sender));
     let options = ServerOptions {

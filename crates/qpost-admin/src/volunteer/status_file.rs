@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use qpost_runtime::Clock;
 use qpost_server::ServerStatus;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -13,14 +14,17 @@ use crate::error::{AdminError, IoContext};
 const STATUS_FILE: &str = "status.json";
 /// The [`TrafficLimit`] with which the latest process has started, or `null`. A paused server writes no status.
 const LIMIT_FILE: &str = "traffic-limit.json";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// The latest status of the latest process of a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StatusFile {
     pub version: u8,
     pub pid: u32,
-    pub start_unix_millis: u64,
+    /// The [`Clock::get_steady_millis`] at the start of the process.
+    pub start_steady_millis: u64,
+    /// The same at the time of `status`.
+    pub steady_millis: u64,
     pub status: ServerStatus,
     /// The latest round in which the process held every row. Each status at a commit lacks that commit's rows.
     pub last_complete_round: Option<u64>,
@@ -32,6 +36,11 @@ impl StatusFile {
     pub fn read_file(directory: &Path) -> Option<Self> {
         let file: Self = serde_json::from_slice(&fs::read(directory.join(STATUS_FILE)).ok()?).ok()?;
         (file.version == FORMAT_VERSION).then_some(file)
+    }
+
+    /// Returns the time of the status plus its age, which no step of `clock` has changed since.
+    pub(super) fn compute_current_unix_millis(&self, clock: &Clock) -> u64 {
+        self.status.unix_millis.saturating_add(clock.get_steady_millis().saturating_sub(self.steady_millis))
     }
 
     /// Removes the status of an earlier process, and records the `limit` of this one.
@@ -66,10 +75,10 @@ fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
 /// Writes each status that `receiver` gets, until its sender is dropped.
 pub(super) async fn write_updates(
     directory: PathBuf,
-    start_unix_millis: u64,
+    clock: Clock,
     mut receiver: watch::Receiver<Option<ServerStatus>>,
 ) {
-    let mut last_complete_round = None;
+    let (start_steady_millis, mut last_complete_round) = (clock.get_steady_millis(), None);
     while receiver.changed().await.is_ok() {
         let Some(status) = receiver.borrow_and_update().clone() else { continue };
         last_complete_round =
@@ -77,7 +86,8 @@ pub(super) async fn write_updates(
         let file = StatusFile {
             version: FORMAT_VERSION,
             pid: std::process::id(),
-            start_unix_millis,
+            start_steady_millis,
+            steady_millis: clock.get_steady_millis(),
             status,
             last_complete_round,
         };
@@ -90,23 +100,47 @@ pub(super) async fn write_updates(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicI64, Ordering};
+
     use super::*;
     use crate::test_support::create_healthy_status;
     use crate::volunteer::findings::list_status_findings;
     use crate::volunteer::traffic_log::{TRAFFIC_FILE, TrafficLog, WireBytes};
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn latest_status_is_readable_and_damage_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
         let (sender, receiver) = watch::channel(None);
         sender.send_replace(Some(create_healthy_status()));
         drop(sender);
-        write_updates(directory.path().to_owned(), 5, receiver).await;
+        write_updates(directory.path().to_owned(), Clock::from_virtual_time(5), receiver).await;
         let file = StatusFile::read_file(directory.path()).unwrap();
-        assert_eq!((file.start_unix_millis, file.status), (5, create_healthy_status()));
+        assert_eq!((file.start_steady_millis, file.status), (5, create_healthy_status()));
 
         fs::write(directory.path().join(STATUS_FILE), "{\"version\":").unwrap();
         assert_eq!(StatusFile::read_file(directory.path()), None);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn clock_step_changes_neither_the_uptime_nor_the_age_of_a_status() {
+        const STEP_MILLIS: i64 = 3 * 86_400_000;
+        let (directory, adjustment_millis) = (tempfile::tempdir().unwrap(), Arc::new(AtomicI64::new(-STEP_MILLIS)));
+        let (clock, (sender, receiver)) =
+            (Clock::from_system().with_adjustment(adjustment_millis.clone()), watch::channel(None));
+        let report_after_step = async {
+            adjustment_millis.store(0, Ordering::Relaxed);
+            sender.send_replace(Some(ServerStatus { unix_millis: clock.get_unix_millis(), ..create_healthy_status() }));
+            drop(sender);
+        };
+        tokio::join!(biased; write_updates(directory.path().to_owned(), clock.clone(), receiver), report_after_step);
+        let file = StatusFile::read_file(directory.path()).unwrap();
+        let age_millis = file.compute_current_unix_millis(&clock.with_offset(STEP_MILLIS)) - file.status.unix_millis;
+        assert_eq!(
+            [file.steady_millis - file.start_steady_millis, age_millis].map(|millis| millis / 86_400_000),
+            [0, 0]
+        );
     }
 
     #[test]
@@ -129,7 +163,8 @@ mod tests {
         let file = StatusFile {
             version: FORMAT_VERSION,
             pid: 1,
-            start_unix_millis: 1,
+            start_steady_millis: 1,
+            steady_millis: 2,
             status: status.clone(),
             last_complete_round: None,
         };

@@ -12,7 +12,7 @@ use qpost_protocol::contact::{Contact, compute_name_key};
 use serde::{Deserialize, Serialize};
 
 use super::timeline::MessageReference;
-use super::timer_clock::{MIN_ERROR_MILLIS, TimerClock, TimerShift};
+use super::timer_clock::{MIN_ERROR_MILLIS, TimerClock, TimerShift, V1TimerClock};
 use super::{ALL_KEYS, Key, Readable, Records, SINGLE_KEY, Table, Transaction};
 use crate::error::{ClientError, Result};
 use crate::{FileStatus, MessageState, MessageTimer};
@@ -25,7 +25,11 @@ const TIMERS: Table<StoredTimer> = Table::with_version(217, 1);
 const EXPIRIES: Table<MessageReference> = Table::with_version(218, 1);
 /// By peer, from a change of its setting that no message has caused, until a message has that setting.
 const UNMARKED_CHANGES: Table<()> = Table::with_version(221, 1);
-const TIMER_CLOCK: Table<TimerClock> = Table::with_version(222, 1);
+/// At [`TIMER_CLOCK_KEY`].
+const TIMER_CLOCK: Table<TimerClock> = Table::with_version(222, 2);
+const TIMER_CLOCK_KEY: Key = (1, 0, 0);
+/// At [`SINGLE_KEY`], until the clock is next stored.
+pub(super) const V1_TIMER_CLOCK: Table<V1TimerClock> = Table::with_version(222, 1);
 /// The corrected time counts as the servers' if their status differs by at most this.
 const MAX_STATUS_AGE_MILLIS: u64 = 5000;
 
@@ -89,19 +93,21 @@ impl<Raw: Readable> Records<Raw> {
         }
     }
 
+    fn load_timer_clock(&self) -> Result<Option<TimerClock>> {
+        match self.get(TIMER_CLOCK, TIMER_CLOCK_KEY)? {
+            None => Ok(self.get(V1_TIMER_CLOCK, SINGLE_KEY)?.map(Into::into)),
+            clock => Ok(clock),
+        }
+    }
+
     /// Returns the current reading of the timers' clock, and the shift that storing it requires.
-    fn read_timer_clock(&self) -> Result<(TimerClock, Option<TimerShift>)> {
+    pub(super) fn read_timer_clock(&self) -> Result<(TimerClock, Option<TimerShift>)> {
         let initial_clock = TimerClock::new(self.local_unix_millis, self.unix_millis);
-        Ok(self
-            .get(TIMER_CLOCK, SINGLE_KEY)?
-            .unwrap_or(initial_clock)
-            .advance_to(self.local_unix_millis, self.boot_time))
+        Ok(self.load_timer_clock()?.unwrap_or(initial_clock).advance_to(self.local_unix_millis, self.boot_time))
     }
 
     fn is_timer_clock_stale(&self) -> Result<bool> {
-        Ok(self
-            .get(TIMER_CLOCK, SINGLE_KEY)?
-            .is_none_or(|clock| clock.is_stale(self.local_unix_millis, self.boot_time)))
+        Ok(self.load_timer_clock()?.is_none_or(|clock| clock.is_stale(self.local_unix_millis, self.boot_time)))
     }
 
     /// Returns the setting of a message. A sent one carries it.
@@ -374,8 +380,8 @@ impl Transaction<'_> {
         self.store_timer_clock(clock, shift).map(|()| clock)
     }
 
-    fn store_timer_clock(&mut self, clock: TimerClock, shifts: impl IntoIterator<Item = TimerShift>) -> Result<()> {
-        for TimerShift { first_start_millis, shift_millis } in shifts {
+    fn store_timer_clock(&mut self, clock: TimerClock, shift: Option<TimerShift>) -> Result<()> {
+        if let Some(TimerShift { first_start_millis, shift_millis }) = shift {
             for reference in self.list_values(EXPIRIES, (first_start_millis, 0, 0)..=*ALL_KEYS.end(), usize::MAX)? {
                 let Some(timer) = self.get(TIMERS, reference.get_key())? else { continue };
                 let min_expiry_millis =
@@ -387,7 +393,8 @@ impl Transaction<'_> {
                 }
             }
         }
-        self.insert(TIMER_CLOCK, SINGLE_KEY, &clock)
+        self.remove(V1_TIMER_CLOCK, SINGLE_KEY)?;
+        self.insert(TIMER_CLOCK, TIMER_CLOCK_KEY, &clock)
     }
 
     /// Sets the timers' clock to the corrected time, if that agrees with the servers' `status_unix_millis`.
@@ -395,9 +402,9 @@ impl Transaction<'_> {
         if self.unix_millis.abs_diff(status_unix_millis) > MAX_STATUS_AGE_MILLIS {
             return Ok(());
         }
-        if self.is_timer_clock_stale()? || !self.read_timer_clock()?.0.synchronize_with(self.unix_millis).1.is_empty() {
-            let (clock, shifts) = self.update_timer_clock()?.synchronize_with(self.unix_millis);
-            self.store_timer_clock(clock, shifts)?;
+        if self.is_timer_clock_stale()? || self.read_timer_clock()?.0.needs_synchronization(self.unix_millis) {
+            let (clock, shift) = self.update_timer_clock()?.synchronize_with(self.unix_millis);
+            self.store_timer_clock(clock, shift)?;
         }
         Ok(())
     }

@@ -52,7 +52,7 @@ fn is_monitor_revoked(
 
 fn answer_probe(inbound: &Inbound, server: &ServerCredential) -> ProbeAnswer {
     let unix_millis = inbound.context.environment.clock.get_unix_millis();
-    inbound.monitoring.contacts.lock().record_inbound_probe(unix_millis);
+    inbound.monitoring.contacts.lock().record_inbound_probe(&inbound.context.environment.clock);
     // The refusals of an outdated state are unreliable.
     if inbound.context.ledger.is_caught_up() {
         let state = &inbound.context.get_view().state;

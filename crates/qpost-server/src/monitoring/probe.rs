@@ -15,6 +15,7 @@ use qpost_protocol::query::{ProbeAnswer, Query};
 use qpost_protocol::schedule::PROBE_TIME;
 use qpost_protocol::wire::{Hello, Refusal};
 use qpost_protocol::{Round, ServerId};
+use qpost_runtime::Clock;
 use qpost_runtime::Environment;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -61,13 +62,13 @@ pub struct ContactSummary {
 pub struct Contacts {
     /// Oldest first.
     results: VecDeque<(Endpoint, ProbeResult)>,
-    last_inbound_unix_millis: Option<u64>,
+    last_inbound_steady_millis: Option<u64>,
     rounds_without_inbound: u64,
 }
 
 impl Contacts {
-    pub fn record_inbound_probe(&mut self, unix_millis: u64) {
-        (self.last_inbound_unix_millis, self.rounds_without_inbound) = (Some(unix_millis), 0);
+    pub fn record_inbound_probe(&mut self, clock: &Clock) {
+        (self.last_inbound_steady_millis, self.rounds_without_inbound) = (Some(clock.get_steady_millis()), 0);
     }
 
     fn add_result(&mut self, endpoint: Endpoint, result: ProbeResult) {
@@ -76,7 +77,7 @@ impl Contacts {
         self.results.push_back((endpoint, result));
     }
 
-    pub fn build_summary(&self) -> ContactSummary {
+    pub fn build_summary(&self, clock: &Clock) -> ContactSummary {
         let (mut offsets, mut refusals, mut other_versions) = (Vec::new(), Vec::new(), Vec::new());
         for &(_, result) in &self.results {
             match result {
@@ -95,7 +96,9 @@ impl Contacts {
             clock_offset_millis: offsets.get(offsets.len() / 2).copied(),
             other_versions,
             refusal: refusals.iter().copied().find(|refusal| 2 * count_refusals(refusal) > answered_count),
-            last_inbound_unix_millis: self.last_inbound_unix_millis,
+            last_inbound_unix_millis: self
+                .last_inbound_steady_millis
+                .map(|millis| clock.get_unix_millis().saturating_sub(clock.get_steady_millis().saturating_sub(millis))),
             rounds_without_inbound: self.rounds_without_inbound,
         }
     }
@@ -147,7 +150,7 @@ pub async fn probe_bootstrap(environment: &Environment, bootstrap: &[Endpoint]) 
     {
         contacts.add_result(endpoint, result);
     }
-    Ok(contacts.build_summary())
+    Ok(contacts.build_summary(&environment.clock))
 }
 
 /// Returns the `count` servers that `own_id` dials in `round`. `members` is in ascending order.
@@ -203,7 +206,7 @@ mod tests {
         for (index, &result) in (0..).zip(results) {
             contacts.add_result(Endpoint { address: String::new(), transport_key: ExchangeKey([index; 32]) }, result);
         }
-        contacts.build_summary()
+        contacts.build_summary(&Clock::from_system())
     }
 
     #[test]
@@ -226,6 +229,15 @@ mod tests {
         let summary = summarize_results(&[ClockOffset(i64::MIN), ClockOffset(4), revoked, ClockOffset(5), Unreachable]);
         assert_eq!((summary.clock_offset_millis, summary.refusal, summary.answered_count), (Some(4), None, 4));
         assert_eq!(summarize_results(&[revoked, OtherVersion(9), revoked]).refusal, Some(Refusal::Revoked));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn clock_step_does_not_age_an_inbound_probe() {
+        let (clock, mut contacts) = (Clock::from_system(), Contacts::default());
+        contacts.record_inbound_probe(&clock.with_offset(-3 * 86_400_000));
+        let unix_millis = contacts.build_summary(&clock).last_inbound_unix_millis.unwrap();
+        assert_eq!(clock.get_unix_millis().abs_diff(unix_millis) / 86_400_000, 0);
     }
 
     #[test]

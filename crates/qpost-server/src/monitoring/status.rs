@@ -70,7 +70,11 @@ pub fn build_status(monitoring: &Monitoring) -> ServerStatus {
     let sent_bytes_by_step = count_sent_bytes_by_step(monitoring);
     let (rounds_served, waiting_reason, contacts) = {
         let progress = monitoring.context.progress.lock();
-        (progress.rounds_served, progress.waiting_reason.clone(), monitoring.contacts.lock().build_summary())
+        (
+            progress.rounds_served,
+            progress.waiting_reason.clone(),
+            monitoring.contacts.lock().build_summary(&monitoring.context.environment.clock),
+        )
     };
     // The ledger of a server that has left the membership ends before the next epoch's certificate.
     let waiting_reason = match (state.has_current_certificate(monitoring.context.get_round())

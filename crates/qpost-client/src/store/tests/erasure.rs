@@ -28,6 +28,8 @@ impl Party {
         self.update(|records| {
             records.unix_millis = records.unix_millis.saturating_add_signed(60_000 * minute_count);
             records.local_unix_millis = records.local_unix_millis.saturating_add_signed(60_000 * minute_count);
+            // The time of a reboot is that of the device's clock.
+            records.boot_time = None;
             records.erase_expired_messages()
         });
         let status = run_call(self.client.get_status());

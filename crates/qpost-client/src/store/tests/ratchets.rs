@@ -381,7 +381,9 @@ pub(super) fn restore_from_backup(backup: &[u8], seed: u64) -> Party {
 }
 
 pub(super) fn restore_after_minutes(backup: &[u8], seed: u64, minute_count: u64) -> Party {
-    let (disk, clock) = (MemoryDisk::new(), Clock::from_system().with_offset(60_000 * minute_count as i64));
+    // A virtual clock has no boot time, like that of another device.
+    let unix_millis = Clock::from_system().get_unix_millis() + 60_000 * minute_count;
+    let (disk, clock) = (MemoryDisk::new(), run_call(async { Ok(Clock::from_virtual_time(unix_millis)) }));
     crate::restore_backup(
         &Environment { clock, ..create_environment(&disk, seed) },
         backup,

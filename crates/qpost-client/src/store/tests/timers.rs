@@ -12,9 +12,10 @@ use crate::{NewMessage, Recipients, ShownMessages};
 const DAY_MINUTES: i64 = 1440;
 
 impl Party {
-    /// Runs `function` while the device's clock and the corrected one are ahead by `minute_counts`.
+    /// Runs `function` while the device's clock and the corrected one are ahead by `minute_counts`, as after a reboot.
     pub(super) fn update_at(&self, minute_counts: [i64; 2], function: impl FnOnce(&mut Transaction) -> Result<()>) {
         self.update(|records| {
+            records.boot_time = None;
             records.local_unix_millis = records.local_unix_millis.saturating_add_signed(60_000 * minute_counts[0]);
             records.unix_millis = records.unix_millis.saturating_add_signed(60_000 * minute_counts[1]);
             function(records)
@@ -144,6 +145,71 @@ fn timer_counts_the_uptime_under_a_slow_clock_a_correction_and_a_step_back() {
             assert_eq!(counts, [1, 0], "S544: error_minutes is {error_minutes} from minute {first_minute} on");
         }
     }
+}
+
+impl Party {
+    /// Erases the due messages and runs `function` in `uptime_minutes` of `boot_id`, while both clocks show `clock_minutes`. Returns the
+    /// number of received messages.
+    fn run_in_boot(
+        &self,
+        (boot_id, uptime_minutes): (u128, u64),
+        clock_minutes: i64,
+        function: fn(&mut Transaction) -> Result<()>,
+    ) -> usize {
+        self.update_at([clock_minutes; 2], |records| {
+            records.boot_time = Some(qpost_runtime::BootTime { boot_id, uptime_millis: 60_000 * uptime_minutes });
+            if records.has_due_timer()? {
+                records.erase_expired_messages()?;
+            }
+            function(records)
+        });
+        self.list_texts().len()
+    }
+}
+
+fn synchronize_clock(records: &mut Transaction) -> Result<()> {
+    records.synchronize_timer_clock(records.unix_millis)
+}
+
+/// Returns a client whose timer of an hour has started in minute 0 of boot 1, and which was online in minute 2.
+fn create_recipient_with_running_timer() -> Party {
+    let bob = create_recipient();
+    bob.run_in_boot((1, 0), 0, |records| records.start_shown_timer(1, false));
+    bob.run_in_boot((1, 2), 2, synchronize_clock);
+    bob
+}
+
+#[test]
+fn forward_step_within_one_boot_shortens_no_timer() {
+    for (step_minutes, is_corrected) in [(30, false), (540, false), (540, true), (60 * DAY_MINUTES, true)] {
+        let (bob, last_error) = (create_recipient_with_running_timer(), if is_corrected { 0 } else { step_minutes });
+        let counts = [(3, step_minutes), (59, last_error), (61, last_error)]
+            .map(|(minute, error_minutes)| bob.run_in_boot((1, minute), minute as i64 + error_minutes, |_| Ok(())));
+        assert_eq!(counts, [1, 1, 0], "L1070: step_minutes is {step_minutes}, is_corrected is {is_corrected}");
+    }
+}
+
+#[test]
+fn timer_counts_the_time_between_two_boots_but_not_an_earlier_step() {
+    let bob = create_recipient_with_running_timer();
+    assert_eq!(bob.run_in_boot((1, 3), 543, |_| Ok(())), 1, "L1070");
+    assert_eq!([(1, 599), (3, 601)].map(|(uptime, minute)| bob.run_in_boot((2, uptime), minute, |_| Ok(()))), [1, 0]);
+}
+
+#[test]
+fn pause_of_a_virtual_machine_counts_once_the_servers_confirm_it() {
+    let bob = create_recipient_with_running_timer();
+    assert_eq!(bob.run_in_boot((1, 3), 543, synchronize_clock), 1, "L1070");
+    assert_eq!(bob.run_in_boot((1, 3), 543, |_| Ok(())), 0);
+}
+
+#[test]
+fn timer_that_starts_before_an_offline_correction_and_a_reboot_lasts_its_lifetime() {
+    let bob = create_recipient();
+    bob.run_in_boot((1, 0), -DAY_MINUTES, |records| records.start_shown_timer(1, false));
+    bob.run_in_boot((1, 10), 15, |_| Ok(()));
+    bob.run_in_boot((2, 0), 10, synchronize_clock);
+    assert_eq!([59, 61].map(|minute| bob.run_in_boot((2, minute - 10), minute as i64, |_| Ok(()))), [1, 0], "L1070");
 }
 
 #[test]
@@ -451,4 +517,21 @@ fn file_that_has_disappeared_is_resent_after_a_restore() {
     run_timeouts(&alice, 41..60).iter().for_each(|cell| bob.receive_cell(&alice, cell, None));
     exchange_cells(&alice, &bob, 60..150);
     assert!(bob.load_last_file() == content);
+}
+
+#[test]
+fn timer_clock_of_release_0_5_0_is_migrated() {
+    use crate::store::timer_clock::{TimerClock, V1TimerClock};
+    use crate::store::timers::V1_TIMER_CLOCK;
+
+    let bob = create_recipient();
+    bob.update(|records| {
+        let clock = TimerClock::new(records.local_unix_millis, 1000);
+        records.insert(V1_TIMER_CLOCK, crate::store::SINGLE_KEY, &V1TimerClock { clock, forward_steps: [None; 8] })?;
+        assert!(records.read_timer_clock()?.0.timer_millis < 3_600_000);
+        records.start_shown_timer(1, false)?;
+        assert!(records.get(V1_TIMER_CLOCK, crate::store::SINGLE_KEY)?.is_none());
+        Ok(())
+    });
+    assert_eq!([59, 61].map(|minutes| bob.count_inbox_at([minutes; 2])), [1, 0]);
 }
