@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use qpost_keystore::{IDENTITY_FILE, Identity, KeyRing, KeystoreError, Passphrase, Protected, read_protected_identity};
+use qpost_keystore::{
+    IDENTITY_FILE, Identity, KeyRing, KeystoreError, Passphrase, Protected, protect_identity, read_protected_identity,
+};
 use qpost_messaging::conversation::{BackupKey, BackupSecret, CONTACT_GENERATIONS};
 use qpost_messaging::create_dummy_body;
 use qpost_protocol::ClientId;
@@ -144,6 +146,17 @@ pub fn replace_backup_snapshot(bytes: &[u8], snapshot: &[u8]) -> Result<Option<V
     let (old, new) = (Backup::from_bytes(bytes)?, Backup::from_bytes(snapshot)?);
     let has_same_identity = Zeroizing::new(encode(&old.identity)) == Zeroizing::new(encode(&new.identity));
     Ok(has_same_identity.then(|| encode_record(BACKUP_VERSION, &Backup { key: old.key, ..new })))
+}
+
+/// Returns the backup `bytes` under `passphrase`, or unchanged if that is `None` or the backup already has one.
+pub fn protect_backup(environment: &Environment, bytes: &[u8], passphrase: Option<&Passphrase>) -> Result<Vec<u8>> {
+    match (Backup::from_bytes(bytes)?, passphrase) {
+        (Backup { identity: Protected::Plain(plaintext), ciphertext, key }, Some(_)) => {
+            let identity = protect_identity(environment, Zeroizing::new(plaintext), passphrase)?;
+            Ok(encode_record(BACKUP_VERSION, &Backup { identity, ciphertext, key }))
+        }
+        _ => Ok(bytes.to_vec()),
+    }
 }
 
 /// Returns the offset and the content of the writes that replace a backup of `old_length` bytes with `new_bytes`, without a second

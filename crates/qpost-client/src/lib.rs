@@ -25,7 +25,7 @@ mod usage;
 
 pub use backup::{
     BackupKeyStatus, BackupStatus, Recovery, Restoration, UndecryptableMail, find_backup_key_id, is_backup_encrypted,
-    list_replacement_writes, replace_backup_snapshot, restore_backup,
+    list_replacement_writes, protect_backup, replace_backup_snapshot, restore_backup,
 };
 pub use client::{Client, add_bootstrap_server};
 pub use contacts::{ContactCard, KeyApproval, SearchQuery, Trust};

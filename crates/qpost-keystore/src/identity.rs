@@ -248,19 +248,14 @@ impl Identity {
     ) -> Result<()> {
         let added_keys = Vec::from_iter(self.storage_key.list_added_keys().into_iter().chain(new_key));
         let requires_tags = passphrase.map(|_| self.requires_tags());
-        let mut plaintext = Zeroizing::new(encode(&(
+        let plaintext = Zeroizing::new(encode(&(
             self,
             &self.extra_admissions,
             &added_keys,
             self.max_earlier_lineage,
             requires_tags,
         )));
-        if passphrase.is_some() {
-            // The length would identify the client, because names and mailbox counts are public.
-            let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);
-            plaintext.resize(padded_length, 0);
-        }
-        let protected = Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())?;
+        let protected = protect_identity(environment, plaintext, passphrase)?;
         replace_file(&Zeroizing::new(encode_record(FILE_VERSION, &protected)))?;
         *self.file_digest.lock() = compute_file_digest(&protected);
         self.storage_key.add_keys(added_keys);
@@ -271,6 +266,20 @@ impl Identity {
     pub fn get_id(&self) -> ClientId {
         self.admission.get_id()
     }
+}
+
+/// Pads and encrypts the `plaintext` of an identity if there is a `passphrase`.
+pub fn protect_identity(
+    environment: &Environment,
+    mut plaintext: Zeroizing<Vec<u8>>,
+    passphrase: Option<&Passphrase>,
+) -> Result<Protected> {
+    if passphrase.is_some() {
+        // The length would identify the client, because names and mailbox counts are public.
+        let padded_length = plaintext.len().next_multiple_of(PADDED_IDENTITY_BYTES);
+        plaintext.resize(padded_length, 0);
+    }
+    Protected::new(&plaintext, passphrase, &mut environment.entropy.create_rng())
 }
 
 fn create_change_error() -> io::Error {

@@ -11,7 +11,7 @@ mod passphrase;
 pub use downloads::TaggingDisk;
 pub use error::KeystoreError;
 pub use identity::{
-    IDENTITY_FILE, Identity, change_linked_passphrase, change_passphrase, erase_temporary_files,
+    IDENTITY_FILE, Identity, change_linked_passphrase, change_passphrase, erase_temporary_files, protect_identity,
     read_protected_identity,
 };
 pub use key_ring::KeyRing;

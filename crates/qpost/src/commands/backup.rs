@@ -4,17 +4,18 @@ use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qpost_client::{
     BackupStatus, ClientError, ContactCard, Identity, KeystoreError, Recovery, escape_line, find_backup_key_id,
-    is_backup_encrypted, list_replacement_writes, refuse_existing_client, replace_backup_snapshot, restore_backup,
+    is_backup_encrypted, list_replacement_writes, protect_backup, refuse_existing_client, replace_backup_snapshot,
+    restore_backup,
 };
 use qpost_daemon::{DaemonError, KeyLease, LocalClient};
 use qpost_runtime::Environment;
 use qpost_runtime::platform;
 
 use super::mail::format_time;
-use super::passphrase::{open_client, read_backup_passphrase, read_passphrase};
+use super::passphrase::{ProtectionArgs, open_client, read_backup_passphrase, read_passphrase};
 use crate::output::{print_json, print_line, print_remark};
 
 const LATER_MAIL_DISCLOSURE: &str = "The file also decrypts the mail that you receive later, even after you delete it, \
@@ -23,28 +24,36 @@ const DUE_ERASURE_WARNING: &str = "The file has the restored backup's key, which
     recorded cells of a deleted message. A backup from after the client has been online lacks that key.";
 
 /// Runs `qpost client backup`.
-pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
+pub fn write_backup(directory: &Path, path: &Path, protection: &ProtectionArgs) -> Result<()> {
     let (client, mut passphrase) = (open_client(directory), None);
     let environment = qpost_daemon::open_environment(directory)?;
+    // The prompt precedes the lease of the keys.
+    let is_encrypted = Identity::is_encrypted(&environment)?;
+    let file_passphrase = if is_encrypted { None } else { protection.choose_passphrase()? };
+    let protect_bytes = |bytes: &[u8]| protect_backup(&environment, bytes, file_passphrase.as_ref());
     let _keys = match client.load_identity(|| Ok(passphrase.insert(read_passphrase()?).clone())) {
         // A running client still writes a backup without a key.
         Err(DaemonError::Client(ClientError::Keystore(KeystoreError::PassphraseRequired))) => None,
         result => Some(result?),
     };
-    let (is_encrypted, has_passphrase) = (Identity::is_encrypted(&environment)?, passphrase.is_some());
+    let has_passphrase = passphrase.is_some();
     let has_exposing_secret = client.get_status().is_ok_and(|status| status.backups.is_secret_erasure_due);
-    let mut bytes = client.create_backup_with_passphrase(passphrase)?;
+    let bytes = client.create_backup_with_passphrase(passphrase)?;
+    ensure!(is_backup_encrypted(&bytes)? == is_encrypted, "the passphrase has changed; repeat the command");
     let key_id = find_backup_key_id(&bytes)?;
-    let file = create_durable_file(path, &bytes)
+    let file = protect_bytes(&bytes)
+        .map_err(io::Error::other)
+        .and_then(|bytes| create_durable_file(path, &bytes))
         // A key that remains is unconfirmed, and displaces no confirmed one.
         .inspect_err(|_| _ = key_id.map(|id| client.withdraw_backup(id)))
         .with_context(|| format!("cannot write {}", path.display()))?;
     let protection = match is_encrypted {
         true => "Restoring it needs the current passphrase.",
+        false if file_passphrase.is_some() => "Restoring it needs the passphrase, although the client has none.",
         false => "The client has no passphrase, so whoever has this file can read everything.",
     };
-    let confirmation = key_id.map(|id| confirm_backup(&client, id, &file, &mut bytes));
-    print_line(format!("Wrote {} bytes to {}. {protection}", bytes.len(), path.display()))?;
+    let confirmation = key_id.map(|id| confirm_backup(&client, id, &file, &bytes, protect_bytes));
+    print_line(format!("Wrote {} bytes to {}. {protection}", file.metadata()?.len(), path.display()))?;
     if has_exposing_secret && key_id.is_some() {
         print_remark(DUE_ERASURE_WARNING);
     }
@@ -61,9 +70,15 @@ pub fn write_backup(directory: &Path, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Confirms the key `id` of `file`, which has `bytes`. If only that makes a running client announce the key, the file
+/// Confirms the key `id` of `file`, which has the result of `protect_bytes` for `bytes`. If only that makes a running client announce the key, the file
 /// gets a later snapshot: the ratchet keys that were sent in between are neither in the first one, nor announced with the key.
-fn confirm_backup(client: &LocalClient, id: u32, mut file: &File, bytes: &mut Vec<u8>) -> Result<()> {
+fn confirm_backup(
+    client: &LocalClient,
+    id: u32,
+    mut file: &File,
+    bytes: &[u8],
+    protect_bytes: impl Fn(&[u8]) -> Result<Vec<u8>, ClientError>,
+) -> Result<()> {
     let is_complete = client
         .get_status()
         .is_ok_and(|status| status.network.is_none() || status.backups.keys.iter().any(|key| key.id == id));
@@ -73,11 +88,11 @@ fn confirm_backup(client: &LocalClient, id: u32, mut file: &File, bytes: &mut Ve
     }
     let new_bytes =
         replace_backup_snapshot(bytes, &client.create_snapshot()?)?.context("the passphrase has changed")?;
-    for (offset, content) in list_replacement_writes(bytes.len(), &new_bytes) {
+    let new_bytes = protect_bytes(&new_bytes)?;
+    for (offset, content) in list_replacement_writes(file.metadata()?.len().try_into()?, &new_bytes) {
         file.seek(SeekFrom::Start(offset)).and_then(|_| file.write_all(&content)).and_then(|()| file.sync_all())?;
     }
-    *bytes = new_bytes;
-    Ok(file.set_len(bytes.len() as u64).and_then(|()| file.sync_all())?)
+    Ok(file.set_len(new_bytes.len() as u64).and_then(|()| file.sync_all())?)
 }
 
 /// The sync of a file does not cover its directory entry.
@@ -97,11 +112,17 @@ fn read_backup(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// Runs `qpost client restore`.
-pub fn restore_client(directory: &Path, path: &Path) -> Result<()> {
+pub fn restore_client(directory: &Path, path: &Path, protection: &ProtectionArgs) -> Result<()> {
     let bytes = read_backup(path)?;
     let environment = Environment::from_directory(directory)?;
     refuse_existing_client(&environment)?;
-    let passphrase = is_backup_encrypted(&bytes)?.then(read_passphrase).transpose()?;
+    let (bytes, passphrase) = match is_backup_encrypted(&bytes)? {
+        true => (bytes, Some(read_passphrase()?)),
+        false => {
+            let passphrase = protection.choose_passphrase()?;
+            (protect_backup(&environment, &bytes, passphrase.as_ref())?, passphrase)
+        }
+    };
     let lease = KeyLease::acquire(directory)?;
     let restoration = restore_backup(&environment, &bytes, || passphrase.ok_or(KeystoreError::PassphraseRequired))?;
     drop(lease);

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 use super::backup::{describe_backups, forget_backups, recover_mail, restore_client, write_backup};
 use super::device::{describe_lock, lock_client, unlock_client, wipe_directory};
-use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, open_client, read_passphrase};
+use super::passphrase::{ProtectionArgs, choose_replacement, open_client, read_passphrase};
 use super::reading::describe_reading;
 use crate::arguments::{OptionalSeconds, parse_optional_seconds};
 use crate::logging::{LogFormat, init_logging};
@@ -27,18 +27,14 @@ use crate::output::{print_fields, print_json, print_line, print_remark};
 #[derive(Subcommand)]
 pub enum ClientCommand {
     /// Generate a client's keys from an invitation
-    ///
-    /// The passphrase comes from QPOST_PASSPHRASE, from the file that QPOST_PASSPHRASE_FILE names, or from a prompt.
-    /// Without any of these and without a terminal, the client has none.
     Init {
         /// The directory to create
         #[arg(long = "dir", value_name = "DIRECTORY")]
         directory: PathBuf,
         /// The invitation, or an email or spreadsheet row that contains it: the text itself, a file, or - for standard input
         invitation: String,
-        /// Use no passphrase, so that whoever can read the directory can read everything
-        #[arg(long)]
-        no_passphrase: bool,
+        #[command(flatten)]
+        protection: ProtectionArgs,
     },
     /// Send and fetch in every round, and serve the local API, until SIGTERM or SIGINT
     Run {
@@ -114,6 +110,8 @@ pub enum ClientCommand {
         directory: PathBuf,
         /// The file to create
         file: PathBuf,
+        #[command(flatten)]
+        protection: ProtectionArgs,
     },
     /// Create a client from a backup; never run it and the original at the same time
     Restore {
@@ -122,6 +120,8 @@ pub enum ClientCommand {
         directory: PathBuf,
         /// The file that `qpost client backup` wrote
         file: PathBuf,
+        #[command(flatten)]
+        protection: ProtectionArgs,
     },
     /// Use a backup's keys on the cells that the client could not decrypt
     ///
@@ -172,8 +172,8 @@ struct StatusOutput<'a> {
 /// Runs a subcommand of `qpost client`.
 pub fn run_client(command: ClientCommand) -> Result<()> {
     match command {
-        ClientCommand::Init { directory, invitation, no_passphrase } => {
-            create_client(&directory, &invitation, no_passphrase)
+        ClientCommand::Init { directory, invitation, protection } => {
+            create_client(&directory, &invitation, &protection)
         }
         ClientCommand::Run { directory, api_port, socks5, no_proxy } => {
             if socks5.is_some() {
@@ -202,8 +202,8 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::Lock { directory, after_idle, stop } => lock_client(&directory, after_idle, stop),
         ClientCommand::Unlock { directory } => unlock_client(&directory),
         ClientCommand::Wipe { directory, yes } => wipe_directory(&directory, yes),
-        ClientCommand::Backup { directory, file } => write_backup(&directory, &file),
-        ClientCommand::Restore { directory, file } => restore_client(&directory, &file),
+        ClientCommand::Backup { directory, file, protection } => write_backup(&directory, &file, &protection),
+        ClientCommand::Restore { directory, file, protection } => restore_client(&directory, &file, &protection),
         ClientCommand::Recover { directory, file, json } => recover_mail(&directory, &file, json),
         ClientCommand::ForgetBackups { directory } => forget_backups(&directory),
         ClientCommand::RequestMailboxes { directory } => {
@@ -235,13 +235,13 @@ fn print_status(directory: &Path, is_json: bool) -> Result<()> {
     print_fields(&Vec::from_iter(describe_status(&status).into_iter().chain(lock_field)))
 }
 
-fn create_client(directory: &Path, invitation: &str, no_passphrase: bool) -> Result<()> {
+fn create_client(directory: &Path, invitation: &str, protection: &ProtectionArgs) -> Result<()> {
     let invitation: Invitation<ClientId> = load_token(invitation)?;
     qpost_admin::check_invitation_expiry(&invitation)?;
     let environment = Environment::from_directory(directory)?;
     let mut lease = None;
     let admission = init_protected_client(&environment, &invitation, || {
-        let passphrase = if no_passphrase { None } else { choose_passphrase(PASSPHRASE_VARIABLE)? };
+        let passphrase = protection.choose_passphrase()?;
         lease = Some(KeyLease::acquire(directory).map_err(std::io::Error::other)?);
         Ok(passphrase)
     })?;

@@ -4,14 +4,46 @@ use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::{env, fs};
 
+use clap::Args;
 use qpost_client::{KeystoreError, Passphrase};
 use qpost_daemon::{LocalClient, protect_memory};
 use zeroize::Zeroizing;
 
 /// Holds the passphrase. With the suffix `_FILE`, it names a file whose first line does.
-pub const PASSPHRASE_VARIABLE: &str = "QPOST_PASSPHRASE";
+const PASSPHRASE_VARIABLE: &str = "QPOST_PASSPHRASE";
 /// The same for the replacement of a passphrase.
 pub const NEW_PASSPHRASE_VARIABLE: &str = "QPOST_NEW_PASSPHRASE";
+/// If it is 1, a command without a terminal and without a supplied passphrase stores keys unencrypted.
+const NO_PASSPHRASE_VARIABLE: &str = "QPOST_NO_PASSPHRASE";
+
+/// The option of every command that stores a client's or the organizer's keys.
+#[derive(Args)]
+pub struct ProtectionArgs {
+    /// Store keys that have no passphrase yet unencrypted, so that whoever can read the files can use them
+    ///
+    /// Otherwise a passphrase comes from QPOST_PASSPHRASE, from the file that QPOST_PASSPHRASE_FILE names, or from a prompt.
+    /// Without any of these, the command fails, unless QPOST_NO_PASSPHRASE is 1.
+    #[arg(long)]
+    no_passphrase: bool,
+}
+
+impl ProtectionArgs {
+    /// Returns the passphrase for keys that have none yet. It is `None` only by the user's choice.
+    pub fn choose_passphrase(&self) -> Result<Option<Passphrase>, KeystoreError> {
+        if self.no_passphrase {
+            return Ok(None);
+        }
+        match read_new_passphrase(PASSPHRASE_VARIABLE)? {
+            None if env::var_os(NO_PASSPHRASE_VARIABLE).is_none_or(|value| value != "1") => {
+                Err(KeystoreError::PassphraseInput(format!(
+                    "no terminal to ask for a passphrase; set {PASSPHRASE_VARIABLE} or {PASSPHRASE_VARIABLE}_FILE, or store the \
+                     keys unencrypted with --no-passphrase or {NO_PASSPHRASE_VARIABLE}=1"
+                )))
+            }
+            passphrase => Ok(passphrase),
+        }
+    }
+}
 
 /// Refers to the client in `directory`. Its passphrase is read only if it has one and no daemon runs.
 pub fn open_client(directory: &Path) -> LocalClient {
@@ -38,7 +70,7 @@ fn read_with_prompt(prompt: &str) -> Result<Passphrase, KeystoreError> {
 }
 
 /// Returns a new passphrase from `variable`, or from two prompts, or `None` if there is no terminal either.
-pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, KeystoreError> {
+fn read_new_passphrase(variable: &str) -> Result<Option<Passphrase>, KeystoreError> {
     if let Some(text) = read_variable(variable, true)? {
         return Passphrase::new(&text).map(Some);
     }
@@ -55,7 +87,7 @@ pub fn choose_passphrase(variable: &str) -> Result<Option<Passphrase>, KeystoreE
 
 /// Returns the passphrase that replaces the current one, or `None` if that `is_removed`.
 pub fn choose_replacement(is_removed: bool) -> anyhow::Result<Option<Passphrase>> {
-    let passphrase = if is_removed { None } else { choose_passphrase(NEW_PASSPHRASE_VARIABLE)? };
+    let passphrase = if is_removed { None } else { read_new_passphrase(NEW_PASSPHRASE_VARIABLE)? };
     anyhow::ensure!(
         is_removed || passphrase.is_some(),
         "no terminal to ask for the new passphrase; set {NEW_PASSPHRASE_VARIABLE}"

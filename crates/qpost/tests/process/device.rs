@@ -334,7 +334,8 @@ fn backup_creates_no_second_file_that_a_kill_could_leave() {
             assert!(names.iter().all(|name| name == "backup.bin"), "S729: {names:?}");
         }
         assert!(backup.0.wait().unwrap().success());
-        run_qpost(root, &format!("client restore --dir restored{index} output{index}/backup.bin"));
+        let arguments = format!("client restore --dir restored{index} output{index}/backup.bin");
+        run_successfully(create_command(root, &arguments).env("QPOST_PASSPHRASE", PASSPHRASE));
     }
 }
 

@@ -48,6 +48,8 @@ impl Deployment {
         command.env("XDG_STATE_HOME", self.get_directory(host).join("state"));
         if host == "office" {
             command.envs([("QPOST_PASSPHRASE", "guide"), ("QPOST_NEW_PASSPHRASE", "guide")]);
+        } else {
+            command.env("QPOST_NO_PASSPHRASE", "1");
         }
         command
     }

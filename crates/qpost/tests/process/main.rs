@@ -25,4 +25,5 @@ mod restart;
 mod stored_formats;
 mod support;
 mod text_input;
+mod unencrypted_keys;
 mod withdrawals;

@@ -25,10 +25,10 @@ pub fn lock_network() -> MutexGuard<'static, ()> {
     LOCK.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Returns a `qpost` command that runs in `directory`. `arguments` are separated by spaces.
+/// Returns a `qpost` command that runs in `directory`. `arguments` are separated by spaces. It may store keys unencrypted.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(PROGRAM);
-    command.args(arguments.split(' ')).current_dir(directory).stdin(Stdio::null());
+    command.args(arguments.split(' ')).current_dir(directory).stdin(Stdio::null()).env("QPOST_NO_PASSPHRASE", "1");
     command
 }
 
@@ -50,10 +50,15 @@ pub fn query_json(directory: &Path, arguments: &str) -> Value {
 
 /// Asserts that a command fails with one line on standard error that contains `expected`.
 pub fn assert_failure(directory: &Path, arguments: &str, expected: &str) {
-    let output = create_command(directory, arguments).output().expect("the command starts");
+    assert_command_failure(&mut create_command(directory, arguments), expected);
+}
+
+/// Like [`assert_failure`], for a `command` with its own environment.
+pub fn assert_command_failure(command: &mut Command, expected: &str) {
+    let output = command.output().expect("the command starts");
     let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && output.stdout.is_empty(), "`qpost {arguments}`: {output:?}");
-    assert!(stderr.lines().count() == 1 && stderr.contains(expected), "`qpost {arguments}`: {stderr}");
+    assert!(!output.status.success() && output.stdout.is_empty(), "{command:?}: {output:?}");
+    assert!(stderr.lines().count() == 1 && stderr.contains(expected), "{command:?}: {stderr}");
 }
 
 /// Returns the string `field` of each element of `array`.

@@ -215,7 +215,7 @@ fn backup_fails_if_its_directory_cannot_be_synced() {
     let script = r#"mkdir -m 300 output
         capabilities=-dac_override,-dac_read_search
         [ "$(id -u)" != 0 ] || prefix="setpriv --bounding-set=$capabilities --inh-caps=$capabilities"
-        $prefix "$0" client backup --dir client output/backup
+        $prefix "$0" client backup --no-passphrase --dir client output/backup
         chmod 700 output"#;
     let output = run_script(directory.path(), script);
     assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write output/backup"), "{output:?}");

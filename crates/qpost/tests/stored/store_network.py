@@ -39,7 +39,8 @@ class Network:
 
     def run_qpost(self, command: str, *arguments: str) -> str:
         command_line = [str(self.binary), *command.split(), *arguments]
-        return subprocess.check_output(command_line, cwd=self.root, stdin=subprocess.DEVNULL, text=True)
+        variables = os.environ | {"QPOST_NO_PASSPHRASE": "1"}
+        return subprocess.check_output(command_line, cwd=self.root, env=variables, stdin=subprocess.DEVNULL, text=True)
 
     def send_text(self, sender: int, recipient: int, state: str, text: str, wait: str | None = None) -> str:
         """Queues `text`, records the `state` that it has in the archive, and returns its outbox identifier."""

@@ -8,18 +8,16 @@ use clap::{Args, Subcommand};
 use qpost_admin::ParameterChanges;
 
 use crate::arguments::parse_seconds;
+use crate::commands::passphrase::ProtectionArgs;
 
 #[derive(Subcommand)]
 pub enum NetworkCommand {
     /// Generate the organizer's key
-    ///
-    /// The passphrase comes from QPOST_PASSPHRASE, from the file that QPOST_PASSPHRASE_FILE names, or from a prompt.
     Create {
         #[command(flatten)]
         directory: DirectoryArgs,
-        /// Use no passphrase, so that whoever can read the directory controls the network
-        #[arg(long)]
-        no_passphrase: bool,
+        #[command(flatten)]
+        protection: ProtectionArgs,
     },
     /// Set, change or remove the passphrase of the organizer's key
     ///

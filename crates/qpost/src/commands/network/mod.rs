@@ -22,7 +22,7 @@ use qpost_runtime::{Clock, Environment, MemoryDisk};
 
 pub use self::arguments::NetworkCommand;
 use self::arguments::{FoundArgs, InvitationArgs, SigningArgs, TargetArgs, convert_days};
-use super::passphrase::{PASSPHRASE_VARIABLE, choose_passphrase, choose_replacement, read_passphrase};
+use super::passphrase::{ProtectionArgs, choose_replacement, read_passphrase};
 use crate::output::{print_line, print_remark, start_spinner};
 
 const SECRET_REMARK: &str = "Whoever holds an invitation can use it, so send it over a private channel.";
@@ -30,7 +30,7 @@ const ORDER_REMARK: &str = "The order takes effect only after `qpost network sub
 
 pub fn run_network(command: NetworkCommand) -> Result<()> {
     match command {
-        NetworkCommand::Create { directory, no_passphrase } => create_organizer(&directory.dir, no_passphrase),
+        NetworkCommand::Create { directory, protection } => create_organizer(&directory.dir, &protection),
         NetworkCommand::Passphrase { directory, remove } => {
             let (organizer, _lock) = open_organizer(&directory.dir)?;
             organizer.change_passphrase(choose_replacement(remove)?.as_ref())?;
@@ -180,11 +180,11 @@ fn reissue_invitation(args: &InvitationArgs, target: &TargetArgs) -> Result<()> 
     Ok(())
 }
 
-fn create_organizer(directory: &Path, no_passphrase: bool) -> Result<()> {
+fn create_organizer(directory: &Path, protection: &ProtectionArgs) -> Result<()> {
     let environment = open_environment(directory)?;
     let (_lock, mut has_passphrase) = (lock_directory(directory)?, false);
     Organizer::create_protected(&environment, || {
-        let passphrase = if no_passphrase { None } else { choose_passphrase(PASSPHRASE_VARIABLE)? };
+        let passphrase = protection.choose_passphrase()?;
         has_passphrase = passphrase.is_some();
         Ok(passphrase)
     })?;
