@@ -7,7 +7,7 @@ use qpost_field::dense;
 use qpost_protocol::code::Code;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_RESHARE_ROUNDS, derive_partition_count, get_degree,
+    BODY_ELEMENTS, COLUMN_COUNT, CellLayout, MAILBOX_RESHARE_ROUNDS, get_degree, has_partitions,
 };
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
@@ -39,6 +39,7 @@ pub struct Traffic {
     /// The lanes of products after a failure.
     narrow_lanes: usize,
     keeps_mailboxes: bool,
+    keeps_partition: bool,
 }
 
 /// One request of a layer.
@@ -82,6 +83,7 @@ impl Traffic {
             lanes,
             narrow_lanes,
             keeps_mailboxes: false,
+            keeps_partition: false,
         }
     }
 
@@ -205,13 +207,14 @@ impl Traffic {
     }
 
     /// Adds the shuffle, the delivery and the rows of `cell_count` cells with `input_lanes` lanes. That is the mean over
-    /// the grids of a batch of preparations, and over the rounds that keep the mailboxes.
+    /// the grids of a batch of preparations, and over the rounds that keep the mailboxes or their partition.
     pub fn add_round(&mut self, cell_count: usize, client_capacity: usize, input_lanes: usize, code: Code) {
         let grids = self.list_grids(cell_count, choose_batch_size(cell_count) as usize);
         let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
-        let period = if self.lanes.product > self.narrow_lanes { MAILBOX_RESHARE_ROUNDS as usize } else { 1 };
+        let period = MAILBOX_RESHARE_ROUNDS as usize;
         for (&grid, round) in grids.iter().flat_map(|grid| (0..period).map(move |round| (grid, round))) {
-            batch.keeps_mailboxes = round > 0;
+            batch.keeps_mailboxes = round > 0 && self.lanes.product > self.narrow_lanes;
+            batch.keeps_partition = round > 0;
             batch.add_shuffle(grid, cell_count, client_capacity, &[input_lanes], code);
         }
         self.add_mean(batch, grids.len() * period);
@@ -276,8 +279,7 @@ impl Traffic {
     fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) -> Vec<Transposition> {
         let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
         let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
-        let sum_set = SumSet::from_partition_count(derive_partition_count(client_count, self.threshold));
-        let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set };
+        let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
         let inputs = DeliveryInputs {
             client_count,
             digits,
@@ -295,14 +297,18 @@ impl Traffic {
         let mut sources =
             get_merged_layout(sides).filter(|_| delivery.is_merged).map_or(sides.into(), |layout| vec![layout]);
         let rectangle_count = high_count * low_count;
-        let previous_planes = inputs.previous.map(|_| sum_set.count_segments() * rectangle_count);
-        sources.extend(previous_planes.map(|count| self.get_layout([count, area, MAILBOX_ELEMENTS], lanes.mailbox)));
+        let stored = [rectangle_count, area, MAILBOX_ELEMENTS];
+        sources.extend(inputs.previous.map(|_| self.get_layout(stored, lanes.mailbox)));
         let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
-        self.add_dealings(Step::Addresses, &Vec::from_iter(sources.into_iter().map(describe_source)));
-        let idle_planes = previous_planes.map(|count| count - rectangle_count).filter(|&count| count > 0);
-        let idle = idle_planes.map(|count| self.describe_factor([count, MAILBOX_ELEMENTS, area], lanes.mailbox));
-        std::iter::once(self.describe_product([rectangle_count, MAILBOX_ELEMENTS, area], lanes.mailbox))
-            .chain(idle)
-            .collect()
+        let mut addresses = Vec::from_iter(sources.into_iter().map(describe_source));
+        let transposed = [rectangle_count, MAILBOX_ELEMENTS, area];
+        let mut results = vec![self.describe_product(transposed, lanes.mailbox)];
+        if !self.keeps_partition && has_partitions(client_count, self.threshold) {
+            let source = self.get_layout(stored, lanes.mailbox);
+            addresses.push(Transposition { source, lanes: area, surplus_count: self.threshold });
+            results.push(self.describe_factor(transposed, lanes.mailbox));
+        }
+        self.add_dealings(Step::Addresses, &addresses);
+        results
     }
 }

@@ -26,8 +26,9 @@ pub use channel::{Channel, Event, Step};
 pub use error::MpcError;
 pub use layer::{broadcast_digits, distribute_digits};
 pub use publish::{
-    BodyLayout, Destination, MailboxLayout, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares, RoundTags,
-    RowEncoder, RowPart, are_tags_needed, decode_rows, recover_mailboxes, recover_rows,
+    BodyLayout, Destination, MailboxLayout, MailboxShares, PartitionUpdate, PreviousMailboxes, PreviousPartition,
+    ResharePolicy, RoundOutput, RoundShares, RoundTags, RowEncoder, RowPart, are_tags_needed, decode_rows,
+    recover_mailboxes, recover_rows,
 };
 pub use qpost_protocol::parameters::{Lanes, balance_lanes, get_commit_quorum};
 pub use session::{Evidence, Session, SessionConfig};

@@ -2,8 +2,8 @@
 //!
 //! The locators of the *sender sums* name a sending mailbox, and those of the *cell sums* a submission.
 //!
-//! Servers can store a mailbox as the sum of several *partitions*, to which the commits deliver in turn. The cell sums of each
-//! decode as many cells as those of the whole mailbox.
+//! Besides this *total*, the servers of a large network keep *partitions*, to which the commits deliver in turn. The cell sums of
+//! each decode as many cells as those of the total. A partition can omit commits, and can be lost.
 
 use std::ops::Range;
 
@@ -22,6 +22,9 @@ pub const MAILBOX_ELEMENTS: usize = CELL_SUMS.end;
 pub const MAX_DECODED_CELLS: usize = 512;
 /// The submissions of one sender that are this many rounds apart have the same locator.
 pub const LOCATOR_ROUND_PERIOD: Round = 32_767;
+/// The partitions of a mailbox that has any. It divides neither the rounds between two replies with all sums, nor those of an hour
+/// or a day.
+pub const PARTITION_COUNT: u8 = 7;
 /// The senders that a cell's locator tells apart. The cell of a higher one is found through the sender sums.
 const LOCATOR_SENDER_COUNT: u64 = 1 << 16;
 
@@ -35,60 +38,56 @@ pub enum SumSet {
     All,
     /// Those of a mailbox of protocol 3. All others are zero.
     Legacy,
-    /// All sums of each of this many partitions. Only a stored sharing has it.
+    /// All sums of each of this many partitions, whose sum is the total. Only a commit of protocol version 5 has stored it.
     Partitions(u8),
-    /// All sums, and then those of the partition with this index. Only a reply has it.
-    AllAndPartition(u8),
+    /// All sums of one partition. Only a reply has it.
+    Partition(PartitionId),
+}
+
+/// One partition, from the commit at which it was zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartitionId {
+    /// It is below [`PARTITION_COUNT`].
+    pub index: u8,
+    /// The ledger's stage at the first commit whose cells it has, or 0 if it is from protocol version 5.
+    pub first_stage: u64,
 }
 
 impl SumSet {
-    /// Returns the set that servers store for a mailbox of `partition_count` partitions.
-    pub fn from_partition_count(partition_count: u8) -> Self {
-        if partition_count > 1 { Self::Partitions(partition_count) } else { Self::All }
+    /// Returns the set of a reply from a stored total of this set.
+    pub fn choose_reply_set(self, has_all_sums: bool) -> Self {
+        if self == Self::All && !has_all_sums { Self::Short } else { self }
     }
 
-    /// Returns the set of a reply in `round` from a stored sharing of this set. The partitions take turns, so the reply to
-    /// every fetch with `has_all_sums` has the same one.
-    pub fn choose_reply_set(self, has_all_sums: bool, round: Round) -> Self {
-        match self {
-            Self::All | Self::Partitions(_) if !has_all_sums => Self::Short,
-            Self::Partitions(count) => Self::AllAndPartition((round % Round::from(count.max(1))) as u8),
-            _ => self,
-        }
+    /// Returns the partition whose sums a reply with this set has, unless it has those of the total.
+    pub fn find_partition(self) -> Option<PartitionId> {
+        if let Self::Partition(id) = self { Some(id) } else { None }
     }
 
-    /// Returns the number of *segments*, each of which has the sums of [`Self::get_indices`] and starts a row of its own.
-    pub fn count_segments(self) -> usize {
-        match self {
-            Self::Short | Self::All | Self::Legacy => 1,
-            Self::Partitions(count) => count.into(),
-            Self::AllAndPartition(_) => 2,
-        }
-    }
-
-    /// Returns the rows of a sharing with `lanes`.
+    /// Returns the rows of a sharing with `lanes`. Each stored partition starts a row of its own.
     pub fn count_rows(self, lanes: usize) -> usize {
-        self.count_segments() * self.get_indices().len().div_ceil(lanes)
+        let count = if let Self::Partitions(count) = self { count.into() } else { 1 };
+        count * self.get_indices().len().div_ceil(lanes)
     }
 
-    /// Returns the indices of a segment's sums in a mailbox.
+    /// Returns the indices of the sums in a mailbox.
     pub fn get_indices(self) -> Range<usize> {
         match self {
             Self::Short => 0..2 * SENDER_SUMS.end,
-            Self::All | Self::Partitions(_) | Self::AllAndPartition(_) => 0..MAILBOX_ELEMENTS,
+            Self::All | Self::Partitions(_) | Self::Partition(_) => 0..MAILBOX_ELEMENTS,
             Self::Legacy => legacy::POWER_SUMS,
         }
     }
 
-    /// Returns the prefix of a mailbox that the `sums` of this set determine, followed by its partition if it has one.
+    /// Returns the prefix of a mailbox that the `sums` of this set determine.
     pub(crate) fn expand_sums(self, sums: Vec<Fp>) -> Vec<Fp> {
         if self == Self::Legacy { legacy::convert_sums(&sums) } else { sums }
     }
 }
 
-/// Returns the partition to which a commit delivers if `first_line` is its first line of the sender table.
-pub fn get_partition_index(first_line: u64, partition_count: u8) -> u8 {
-    (first_line % u64::from(partition_count)) as u8
+/// Returns the index of the partition that has `turn`: the stage of a commit, or the round of a fetch with all sums.
+pub fn get_partition_index(turn: u64) -> u8 {
+    (turn % u64::from(PARTITION_COUNT)) as u8
 }
 
 /// Returns the locator of `sender` in the sender sums.
@@ -163,8 +162,8 @@ mod tests {
     fn mailboxes_have_partitions_only_if_a_search_is_too_slow_and_the_servers_can_reshare_them() {
         let sizes =
             [(5000, 100), (6552, 100), (6553, 100), (65_536, 200), (10_000, 20), (11_000, 20), (7000, 2), (7000, 0)];
-        let counts = sizes.map(|(capacity, threshold)| crate::parameters::derive_partition_count(capacity, threshold));
-        assert_eq!(counts, [1, 1, 7, 7, 7, 1, 1, 1]);
+        let results = sizes.map(|(capacity, threshold)| crate::parameters::has_partitions(capacity, threshold));
+        assert_eq!(results, [false, false, true, true, true, false, false, false]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ pub use self::quorums::*;
 use crate::Round;
 use crate::code::Code;
 use crate::keys::Signable;
-use crate::mailbox::MAILBOX_ELEMENTS;
+use crate::mailbox::{MAILBOX_ELEMENTS, PARTITION_COUNT};
 use crate::table::count_line_rows;
 
 /// The smallest network that survives the loss of 20% of its servers.
@@ -246,20 +246,15 @@ fn count_dealt_mailbox_bytes(server_count: usize, threshold: usize) -> usize {
     (server_count.max(1) * MAILBOX_ELEMENTS * size_of::<u32>()).div_ceil(lanes * lanes)
 }
 
-/// Returns the [partitions](crate::mailbox) of each mailbox. It has several if a search of all `client_capacity` senders is
-/// slower than their lines expire, unless the servers of `threshold` are too few to reshare those.
-pub fn derive_partition_count(client_capacity: usize, threshold: usize) -> u8 {
+/// Returns whether the mailboxes have [partitions](crate::mailbox). They do if a search of all `client_capacity` senders is
+/// slower than their lines expire, unless the servers of `threshold` are too few to reshare one besides the total.
+pub fn has_partitions(client_capacity: usize, threshold: usize) -> bool {
     /// The senders whose tags in one line the six polls of a round return.
     const MAX_SEARCHED_SENDERS: usize = 6552;
-    /// It divides neither the rounds between two replies with all sums, nor those of an hour or a day.
-    const PARTITION_COUNT: u8 = 7;
-    const MAX_DEALT_BYTES: usize = 150 << 20;
-    let mailbox_bytes = usize::from(PARTITION_COUNT) * count_dealt_mailbox_bytes(5 * threshold, threshold);
-    if (MAX_SEARCHED_SENDERS + 1..=MAX_DEALT_BYTES / mailbox_bytes).contains(&client_capacity) {
-        PARTITION_COUNT
-    } else {
-        1
-    }
+    /// The limit for one partition of all mailboxes.
+    const MAX_DEALT_BYTES: usize = (150 << 20) / PARTITION_COUNT as usize;
+    let max_capacity = MAX_DEALT_BYTES / count_dealt_mailbox_bytes(5 * threshold, threshold);
+    (MAX_SEARCHED_SENDERS + 1..=max_capacity).contains(&client_capacity)
 }
 
 /// Returns the most mailboxes with which an order may change `old_threshold` to `threshold`. The `old_capacity` may

@@ -13,7 +13,7 @@ use crate::keys::Signed;
 use crate::lineage::{Lineage, RestartPermit, StartCertificate};
 use crate::poll::FetchUpload;
 use crate::query::Query;
-use crate::reply::{MailboxReply, PollReply};
+use crate::reply::{MailboxReply, MailboxReplyId, PollReply};
 use crate::restart::{ServerReport, SurveyPermit};
 use crate::submission::{EntryShare, Grade, ShareDigest, SubmissionUpload};
 use crate::{ClientId, Digest, Round};
@@ -80,7 +80,8 @@ pub enum Request {
         share: ShareSource,
     },
     /// To one of the [gateways](crate::poll::list_gateways), before the round's deadline. After the deadline it sends
-    /// one or two [`Response::Mailbox`] and, if the fetch has polls, [`Response::Polls`], unless the servers fail.
+    /// one or two versions of the mailbox and of any partition, each as a [`Response::Mailbox`], and, if the fetch has polls,
+    /// [`Response::Polls`], unless the servers fail.
     Fetch {
         /// The number of the epoch among whose key holders the polls are shared.
         epoch: u64,
@@ -157,8 +158,8 @@ pub enum Request {
     GetMailboxRemainder {
         /// The round of the fetch.
         round: Round,
-        /// That of the reply's format.
-        commit_round: Round,
+        /// The reply that does not open.
+        reply_id: MailboxReplyId,
     },
     /// On the connection of a fetch, after [`Response::SyndromeRequest`]. It has no answer.
     Syndromes {
@@ -260,8 +261,8 @@ pub enum Response {
     MailboxRemainder {
         /// The round of the fetch.
         round: Round,
-        /// That of the reply's format.
-        commit_round: Round,
+        /// That of the request.
+        reply_id: MailboxReplyId,
         /// The [`MailboxReply::remainder`].
         #[serde(with = "qpost_field::dense")]
         values: qpost_field::Elements,

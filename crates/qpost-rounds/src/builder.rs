@@ -265,7 +265,7 @@ impl Builder {
     fn verify_mailbox(&mut self, rounds: &Rounds, id: SubmissionId, reply: &MailboxReply) -> Option<RoundEvent> {
         let (fetch, format) = (self.fetches.get(&id)?.0.clone(), reply.format);
         let sums = fetch.secrets.open_mailbox(&fetch.view.epoch, &fetch.view.keys[&id.client], reply);
-        if sums.is_some() {
+        if sums.is_some() && format.sum_set.find_partition().is_none() {
             self.state.follow_lineage(&fetch.view.epoch).then_some(())?;
             self.committed_directory_length = format.directory_length;
             self.committed_revoked_count = format.revoked_count;

@@ -26,9 +26,9 @@ const CANDIDATE_DELAY: f64 = 0.125;
 const REMAINDER_DELAY: f64 = 0.02;
 /// The further gateways that get a fetch after refusals. All refuse one of an outdated epoch.
 const MAX_REPLACEMENTS: usize = 3;
-/// One notice of a conflict, a request for syndromes, up to two replies each for the polls and the mailbox, the remainders of
-/// the latter, and a second part.
-const MAX_REPLIES: usize = 9;
+/// One notice of a conflict, a request for syndromes, up to two replies each for the polls, the mailbox and a partition, the
+/// remainders of the last two, and a second part.
+const MAX_REPLIES: usize = 13;
 
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
@@ -170,9 +170,9 @@ impl Exchange {
                     frame = receiver.receive_frame(MAX_RESPONSE_BYTES) => break frame,
                 };
                 if let Some(reply) = rejected {
-                    let (round, commit_round) = (id.round, reply.format.commit_round);
+                    let (round, reply_id) = (id.round, reply.format.get_reply_id());
                     // After a failure the receiver fails too, once it has returned the frames that have arrived.
-                    _ = sender.send_frame(&encode(&Request::GetMailboxRemainder { round, commit_round })).await;
+                    _ = sender.send_frame(&encode(&Request::GetMailboxRemainder { round, reply_id })).await;
                     rejected_mailboxes.push(reply);
                 }
             };
@@ -203,9 +203,9 @@ impl Exchange {
                 Response::Mailbox { round, reply } if round == id.round => {
                     verifications.push(self.verify_mailbox(reply))
                 }
-                Response::MailboxRemainder { round, commit_round, values } if round == id.round => {
+                Response::MailboxRemainder { round, reply_id, values } if round == id.round => {
                     let mut replies =
-                        rejected_mailboxes.extract_if(.., |reply| reply.format.commit_round == commit_round);
+                        rejected_mailboxes.extract_if(.., |reply| reply.format.get_reply_id() == reply_id);
                     let Some(reply) = replies.next() else { continue };
                     let reply = MailboxReply { remainder: Some(values), ..reply };
                     jobs.send(BuilderJob::VerifyMailbox { id, reply, rejection: None }).ok()?;

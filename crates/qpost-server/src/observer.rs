@@ -205,9 +205,9 @@ pub trait Observer: Send + Sync {
     #[cfg(feature = "lab")]
     fn intercept_input_share(&self, _share: &mut [Fp]) {}
 
-    /// Sees the partitions of a mailbox after an attempt. A test overwrites it, since only large networks have several.
+    /// Sees whether the mailboxes of an attempt have partitions. A test overwrites it, since only large networks have any.
     #[cfg(feature = "lab")]
-    fn intercept_partition_count(&self, _partition_count: &mut u8) {}
+    fn intercept_partition_use(&self, _has_partitions: &mut bool) {}
 
     /// Sees this server's padded share of the polled cells of each fetch, with the arguments of its pad. Fault injection
     /// overwrites it.

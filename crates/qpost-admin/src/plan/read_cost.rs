@@ -6,7 +6,7 @@ use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{
-    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, derive_partition_count, get_degree, get_expansion_lanes,
+    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_expansion_lanes, has_partitions,
 };
 use qpost_protocol::poll::{
     FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, get_long_budget, get_routine_budget,
@@ -203,9 +203,10 @@ pub(super) fn add_fetch_steps(
     let selector_bytes = predict_upload(scheme.get_max_input_rows()) - predict_upload(0) + syndrome_bytes;
 
     let mailbox_lanes = Lanes::choose_healthy(server_count, threshold).mailbox;
-    let sum_set = SumSet::from_partition_count(derive_partition_count(parameters.client_capacity, threshold));
+    let has_partitions = has_partitions(parameters.client_capacity, threshold);
     let count_rows = |&(header, count): &(FetchHeader, usize)| {
-        count * sum_set.choose_reply_set(header.has_all_sums, 0).count_rows(mailbox_lanes)
+        let reply_count = 1 + usize::from(has_partitions && header.has_all_sums);
+        count * reply_count * SumSet::All.choose_reply_set(header.has_all_sums).count_rows(mailbox_lanes)
     };
     let share_bytes = count_dense_bytes(fetches.iter().map(count_rows).sum()) / clients.max(1.0);
     let mailbox_bytes = (get_degree(threshold, mailbox_lanes) + 1) as f64 * share_bytes + servers / 8.0;

@@ -9,6 +9,7 @@ use qpost_field::Fp;
 use qpost_messaging::Watermark;
 use qpost_protocol::legacy::IndexEntry;
 use qpost_protocol::lineage::Lineage;
+use qpost_protocol::mailbox::PartitionId;
 use qpost_protocol::table::MAX_SENDER_SUBMISSIONS;
 use qpost_protocol::{ClientId, ClientSet, Round};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,9 @@ pub struct Backlog {
     /// The line count at each of the latest verified row counts. Each of those is the end of a commit.
     #[serde(skip)]
     pub(super) versions: BTreeMap<u64, u64>,
+    /// The latest reading of a partition of each mailbox whose total has not arrived.
+    #[serde(skip)]
+    pub(super) early_partitions: BTreeMap<ClientId, (PartitionId, MailboxReading)>,
     /// The oldest row that is due in every pass.
     #[serde(skip)]
     pub first_dense_row: u64,
@@ -240,7 +244,22 @@ impl Backlog {
         };
         let is_changed = old_summary != (snapshot.health, self.cells.len(), self.gaps.len());
         self.snapshots.insert(mailbox, snapshot);
-        is_changed
+        let early_partition = self.early_partitions.remove(&mailbox);
+        early_partition.is_some_and(|(id, reading)| self.apply_partition(mailbox, id, reading)) || is_changed
+    }
+
+    /// Subtracts the new cells in the `reading` of the partition `id` from the gaps of `mailbox`. If the total of its commit has not
+    /// arrived, it waits for that, since their gap would be unknown. Returns whether the cells or the gaps changed.
+    pub fn apply_partition(&mut self, mailbox: ClientId, id: PartitionId, reading: MailboxReading) -> bool {
+        let Some(snapshot) = self.snapshots.get_mut(&mailbox).filter(|snapshot| snapshot.has_commit(&reading)) else {
+            self.early_partitions.insert(mailbox, (id, reading));
+            return false;
+        };
+        let old_counts = (self.cells.len(), self.gaps.len());
+        if let Some(terms) = snapshot.advance_partition(id, &reading) {
+            self.search_gaps(|gap| if gap.mailbox == mailbox { gap.record_partition(&terms) } else { Vec::new() });
+        }
+        old_counts != (self.cells.len(), self.gaps.len())
     }
 
     fn advance_snapshot(
@@ -261,9 +280,6 @@ impl Backlog {
                 self.add_cells(cells);
                 return MailboxHealth::Overflow;
             }
-        }
-        if let Some(terms) = snapshot.advance_partition(reading) {
-            self.search_gaps(|gap| if gap.mailbox == mailbox { gap.record_partition(&terms) } else { Vec::new() });
         }
         while self.cells.len() > MAX_PENDING_CELLS
             && let Some((sender, first_row)) = self.cells.remove_largest_sender()

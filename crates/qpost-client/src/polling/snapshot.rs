@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp};
-use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells, decode_cells, decode_senders};
+use qpost_protocol::mailbox::{
+    CellTerm, MAILBOX_ELEMENTS, PARTITION_COUNT, PartitionId, add_cells, decode_cells, decode_senders,
+};
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::{ClientId, Round};
 use serde::{Deserialize, Serialize};
@@ -13,13 +15,14 @@ use super::cells::CellKey;
 use super::gap::{Evidence, Gap, locate_cell};
 use crate::MailboxHealth;
 
-/// An authenticated mailbox reply.
+/// The index in [`Snapshot::sums`] at which the first stages of the partitions start.
+const FIRST_STAGE_OFFSET: usize = (1 + PARTITION_COUNT as usize) * MAILBOX_ELEMENTS;
+
+/// An authenticated reply with the total of a mailbox, or with one of its partitions.
 #[derive(Clone, Default)]
 pub struct MailboxReading {
     /// The first sums of the mailbox, or all.
     pub sums: Vec<Fp>,
-    /// The index and all sums of one partition of the mailbox.
-    pub partition: Option<(u8, Vec<Fp>)>,
     /// The rows whose cells are in `sums`.
     pub rows: Range<u64>,
     pub table: TableExtent,
@@ -27,22 +30,11 @@ pub struct MailboxReading {
     pub round: Round,
 }
 
-impl MailboxReading {
-    /// Returns a reading without rows of the `sums` of a reply with `sum_set`.
-    pub fn from_sums(sum_set: SumSet, mut sums: Vec<Fp>) -> Self {
-        let partition = match sum_set {
-            SumSet::AllAndPartition(index) => Some((index, sums.split_off(MAILBOX_ELEMENTS))),
-            _ => None,
-        };
-        Self { sums, partition, ..Self::default() }
-    }
-}
-
 /// What a client has decoded of one mailbox, or has stored in gaps.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
-    /// Those of the mailbox, and then those of each partition at its latest reading. Empty after a rollback, which leaves the
-    /// sums of `rows` unknown.
+    /// Those of the mailbox, then those of each partition at its latest reading, and then the first stage of each partition. Missing
+    /// elements of partitions are zero. Empty after a rollback, which leaves the sums of `rows` unknown.
     pub sums: Elements,
     /// The rows whose cells are in `sums`.
     pub rows: Range<u64>,
@@ -143,10 +135,7 @@ impl Snapshot {
         if self.is_continued_by(reading) {
             let (old_sums, partitions) = self.sums.split_at(MAILBOX_ELEMENTS);
             qpost_field::add_assign(&mut sums, old_sums);
-            // Otherwise the servers have merged the partitions.
-            if reading.partition.is_some() || reading.sums.len() < MAILBOX_ELEMENTS {
-                sums.extend(partitions);
-            }
+            sums.extend(partitions);
         }
         let gaps = self.list_gaps(mailbox, reading, difference);
         let (rows, line_count) = (reading.rows.clone(), reading.table.line_count);
@@ -154,14 +143,23 @@ impl Snapshot {
         Ok(gaps)
     }
 
-    /// Stores the partition of `reading`, to which the snapshot must have advanced. Returns the cells that it has gained since its
-    /// previous reading, if they decode.
-    pub fn advance_partition(&mut self, reading: &MailboxReading) -> Option<Vec<CellTerm>> {
-        let (index, sums) = reading.partition.as_ref()?;
-        let start = (1 + usize::from(*index)) * MAILBOX_ELEMENTS;
-        self.sums.0.resize(self.sums.len().max(start + MAILBOX_ELEMENTS), Fp::ZERO);
-        let stored_sums = self.sums.0[start..].iter_mut().zip(sums);
-        let difference = Vec::from_iter(stored_sums.map(|(stored, &sum)| sum - std::mem::replace(stored, sum)));
+    /// Returns whether the snapshot is at the commit of `reading`.
+    pub fn has_commit(&self, reading: &MailboxReading) -> bool {
+        !self.sums.is_empty() && (&self.rows, self.round) == (&reading.rows, reading.round)
+    }
+
+    /// Stores the `reading` of the partition `id`, whose [commit](Self::has_commit) the snapshot must have. Returns the cells that
+    /// it has gained since its previous reading, or since it has restarted from zero, if they decode.
+    pub fn advance_partition(&mut self, id: PartitionId, reading: &MailboxReading) -> Option<Vec<CellTerm>> {
+        self.sums.0.resize(FIRST_STAGE_OFFSET + usize::from(PARTITION_COUNT), Fp::ZERO);
+        let (sums, first_stages) = self.sums.0.split_at_mut(FIRST_STAGE_OFFSET);
+        let (index, first_stage) = (usize::from(id.index), Fp::from_u64(id.first_stage));
+        let stored_sums = sums.chunks_mut(MAILBOX_ELEMENTS).nth(1 + index)?;
+        if std::mem::replace(&mut first_stages[index], first_stage) != first_stage {
+            stored_sums.fill(Fp::ZERO);
+        }
+        let pairs = stored_sums.iter_mut().zip(&reading.sums);
+        let difference = Vec::from_iter(pairs.map(|(stored, &sum)| sum - std::mem::replace(stored, sum)));
         decode_cells(&difference, 0, reading.round)
     }
 }

@@ -13,6 +13,7 @@ use qpost_messaging::conversation::Frame;
 use qpost_messaging::envelope::{MessageSecret, bind_receiving_mailbox};
 use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::legacy::{find_tagged_rows, read_entries};
+use qpost_protocol::mailbox::PartitionId;
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::reply::{PollReply, Polled};
 use qpost_protocol::row_writers::{RowChanges, RowWriters};
@@ -255,6 +256,21 @@ impl Reader {
     /// Returns whether the backlog is of a higher lineage than `view`.
     pub fn is_view_superseded(&self, view: &View) -> bool {
         view.epoch.ancestry.lineage < self.row_writers.get_lineage()
+    }
+
+    /// Applies the authentic `reading` of the partition `id` in a reply to `fetch`.
+    pub fn open_partition(
+        &mut self,
+        records: &mut Transaction,
+        fetch: &Fetch,
+        id: PartitionId,
+        reading: MailboxReading,
+    ) -> Result<()> {
+        if self.backlog.apply_partition(fetch.id.client, id, reading) {
+            self.backlog.remove_voided_rows(&self.row_writers);
+            records.store_backlog(&mut self.backlog, &mut self.stored_sums)?;
+        }
+        Ok(())
     }
 
     /// Applies the `reading` of the mailbox reply to `fetch`, which is `None` unless the reply is authentic. The first reading

@@ -198,11 +198,15 @@ impl Worker {
             Job::OpenMailbox { fetch, format, sums } => {
                 let first_row = if format.confirmation.is_admitted_after_reset() { 0 } else { format.first_row };
                 let reading = sums.map(|sums| MailboxReading {
+                    sums,
                     rows: first_row..format.version,
                     table: format.table,
                     round: format.commit_round,
-                    ..MailboxReading::from_sums(format.sum_set, sums)
                 });
+                if let Some(id) = format.sum_set.find_partition() {
+                    reading.map_or(Ok(()), |reading| self.reader.open_partition(records, &fetch, id, reading))?;
+                    return Ok(None);
+                }
                 let (is_authentic, old_line_count) = (reading.is_some(), self.reader.find_line_count());
                 let changes = self.reader.open_mailbox(records, &fetch, reading)?;
                 if let Some(changes) = changes {

@@ -124,20 +124,22 @@ impl ProductChecks {
         }
     }
 
-    /// Transposes each of `sources` to its lanes. A layer with products must follow. Only a robust session uses syndromes.
+    /// Transposes each of `sources` to its lanes, and returns them followed by the results of `requests`. A layer with products
+    /// must follow. Only a robust session uses syndromes for `sources`.
     pub async fn run_linear_layer<C: Channel>(
         &mut self,
         session: &mut Session<C>,
         step: Step,
         sources: Vec<(Shared, usize)>,
+        requests: Vec<Request>,
     ) -> Result<Vec<Shared>, MpcError> {
         if session.config.is_robust {
-            let requests = sources.into_iter().map(|(source, lanes)| Request::transpose(source, lanes));
-            return Ok(run_requests(session, step, requests.collect()).await?.results);
+            let checked = sources.into_iter().map(|(source, lanes)| Request::transpose(source, lanes));
+            return Ok(run_requests(session, step, checked.chain(requests).collect()).await?.results);
         }
         let products =
             Vec::from_iter(sources.iter().map(|(source, lanes)| (source.clone().map(Factors::from_addend), *lanes)));
-        let (Layer { results, coin, .. }, _) = self.deal_products(session, step, &products, Vec::new()).await?;
+        let (Layer { results, coin, .. }, _) = self.deal_products(session, step, &products, requests).await?;
         let mut stream = coin.create_stream("equation");
         for ((source, _), result) in sources.iter().zip(&results) {
             let Layout { plane_count, row_count, column_count, .. } = source.get_layout();

@@ -52,15 +52,16 @@ pub(super) fn inject_error(mut sources: Vec<Shared>, dealer: ServerId, step: Ste
 }
 
 thread_local! {
-    /// The servers that deal a wrong value in the second transposition of the idle partitions.
-    pub static IDLE_ERROR_DEALERS: RefCell<ServerSet> = RefCell::default();
+    /// The servers that deal a wrong value of the partition, and the step in which they do.
+    pub static PARTITION_ERROR: RefCell<Option<(ServerSet, Step)>> = RefCell::default();
 }
 
-/// Adds 1 to a share of `sums` if `dealer` is among [`IDLE_ERROR_DEALERS`].
-pub(crate) fn inject_idle_error(sums: Shared, dealer: ServerId) -> Shared {
+/// Adds 1 to a share of `sums` if [`PARTITION_ERROR`] names this server and `step`.
+pub(crate) fn inject_partition_error<C>(sums: Shared, session: &Session<C>, step: Step) -> Shared {
+    let is_named =
+        |(dealers, error_step): &(ServerSet, Step)| dealers.contains(session.config.own_id) && *error_step == step;
     sums.map(|mut sums| {
-        sums.get_plane_mut(0, 0)[0] +=
-            Fp::new(IDLE_ERROR_DEALERS.with_borrow(|dealers| dealers.contains(dealer)).into());
+        sums.get_plane_mut(0, 0)[0] += Fp::new(PARTITION_ERROR.with_borrow(|error| error.iter().any(is_named)).into());
         sums
     })
 }
@@ -280,7 +281,7 @@ async fn error_of_a_linear_reshare_fails_the_precondition() {
     let protocol = async |session: &mut Session<_>| {
         let source = Shared::new(layout, servers.clone(), Some(Tensor::zeros(layout)));
         let mut checks = ProductChecks::new(LANES);
-        checks.run_linear_layer(session, Step::Addresses, vec![(source, LANES.product)]).await?;
+        checks.run_linear_layer(session, Step::Addresses, vec![(source, LANES.product)], Vec::new()).await?;
         let [masks] = crate::layer::run_layer(session, Step::Input, [request_lane_masks(LANES.check)]).await?;
         test_equation(session, &Equation::default(), &checks.precondition, masks, LANES.check).await
     };

@@ -156,7 +156,7 @@ pub async fn recover_mailboxes<C: Channel>(
     let (layout, holders) =
         (MailboxLayout { degree: values.get_layout().degree, ..layout }, values.get_holders().clone());
     let shares = values.into_held().and_then(|values| MailboxShares::new(layout, values.into_elements()));
-    Ok(PreviousMailboxes { layout, holders, shares })
+    Ok(PreviousMailboxes { layout: layout.get_total_layout(), holders, shares: shares.map(MailboxShares::into_total) })
 }
 
 /// Publishes the bodies of the latest commit from `holders`, which have its tags. Returns this server's rows in each of

@@ -3,12 +3,10 @@
 //! The mailboxes form a grid, indexed by the two digits of an address. One sharing holds a rectangle of
 //! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
 //! only, instead of across all lanes.
-//!
-//! A commit delivers to one partition of every mailbox. It reshares the others, which are *idle*, by two transpositions.
 
 use std::ops::Range;
 
-use qpost_field::{Fp, Prf};
+use qpost_field::{Fp, Prf, add_scaled};
 use qpost_protocol::ServerSet;
 use qpost_protocol::cell::{combine_digits, split_address};
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
@@ -17,7 +15,7 @@ use qpost_protocol::parameters::{CellLayout, get_dealer_quorum, get_degree};
 use super::merging::{get_merged_layout, merge_tensors, split_transposition};
 use super::{MailboxLayout, MailboxShares};
 use crate::coin::draw_challenges;
-use crate::layer::{Shared, get_spare_count, take_array};
+use crate::layer::{Request, Shared, get_spare_count, take_array};
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights, multiply_pairs};
 use crate::products::{Equation, Factors, LeftFactor, PowerFamily, ProductChecks, evaluate_polynomials};
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
@@ -32,20 +30,17 @@ pub struct PreviousMailboxes {
     pub shares: Option<MailboxShares>,
 }
 
-/// The partition that gets the cells of a commit. The *offset* of a partition is its cyclic distance from that.
-#[derive(Clone, Copy)]
-pub(super) struct Partition {
-    pub index: u8,
-    /// The partitions of a mailbox after the commit.
-    pub count: u8,
+impl PreviousMailboxes {
+    /// Returns this server's shares, if they have the layout.
+    pub(super) fn find_shares(&self) -> Option<&MailboxShares> {
+        self.shares.as_ref().filter(|shares| shares.get_layout() == self.layout)
+    }
 }
 
-/// The previous mailboxes in the arrangement of a [`Delivery`].
+/// The previous total or partition in the arrangement of a [`Delivery`].
 pub(super) struct PreviousSums {
-    /// The partition that gets the cells, `[rectangle, lane; e]`.
+    /// `[rectangle, lane; e]`.
     pub shares: Shared,
-    /// The idle partitions, `[(offset - 1, rectangle), lane; e]`, if there are any.
-    idle_shares: Option<Shared>,
     /// The index in a mailbox of each e.
     indices: Range<usize>,
 }
@@ -154,28 +149,16 @@ impl Delivery {
         high_count * low_count
     }
 
-    /// Each partition is the sum of the previous ones whose indices are congruent to its own, so their number can change.
-    pub(super) fn arrange_previous(
-        &self,
-        PreviousMailboxes { layout, holders, shares }: PreviousMailboxes,
-        partition: Partition,
-    ) -> PreviousSums {
-        let (indices, shares) = (layout.sum_set.get_indices(), shares.filter(|shares| shares.get_layout() == layout));
-        let (rectangle_count, count) = (self.count_rectangles(), usize::from(partition.count));
-        let arrange_offsets = |offsets: Range<usize>| {
-            let shape = [offsets.len() * rectangle_count, self.get_lanes(), indices.len()];
-            let source_layout = Layout::new(shape, layout.lanes, layout.degree);
-            let source = shares.as_ref().map(|shares| {
-                Tensor::from_fn(source_layout, |tile, plane, lane| {
-                    let index = (usize::from(partition.index) + offsets.start + plane / rectangle_count) % count;
-                    let partitions = shares.iter_partitions(self.get_client(plane % rectangle_count, lane));
-                    partitions.skip(index).step_by(count).map(|share| share[tile]).sum()
-                })
-            });
-            Shared::new(source_layout, holders.clone(), source)
-        };
-        let (shares, idle_shares) = (arrange_offsets(0..1), (count > 1).then(|| arrange_offsets(1..count)));
-        PreviousSums { shares, idle_shares, indices }
+    pub(super) fn arrange_previous(&self, previous: &PreviousMailboxes) -> PreviousSums {
+        let MailboxLayout { lanes, degree, sum_set, .. } = previous.layout;
+        let indices = sum_set.get_indices();
+        let layout = Layout::new([self.count_rectangles(), self.get_lanes(), indices.len()], lanes, degree);
+        let source = previous.find_shares().map(|shares| {
+            Tensor::from_fn(layout, |tile, rectangle, lane| {
+                shares.get_share_at(self.get_client(rectangle, lane)).get(tile).copied().unwrap_or_default()
+            })
+        });
+        PreviousSums { shares: Shared::new(layout, previous.holders.clone(), source), indices }
     }
 
     /// Turns each of `digits` into `[(side, b), lane; i]`. A side is a range of `high_lanes` high digits, or of `low_lanes` low ones.
@@ -192,14 +175,14 @@ impl Delivery {
         })
     }
 
-    /// Replicates the digits, and transposes the `previous` mailboxes. Returns the factors of their sum with the new power
-    /// sums, `[rectangle, e; lane]`, and their transposed idle partitions.
+    /// Replicates the digits, and transposes the `previous` total and the `partition`. Returns the factors of the sum of that total
+    /// and the new power sums, `[rectangle, e; lane]`, and the partition minus that total.
     pub(super) async fn factor_mailboxes<C: Channel>(
         &self,
         session: &mut Session<C>,
         checks: &mut ProductChecks,
         Addresses { digits, families }: &Addresses,
-        previous: Option<&PreviousSums>,
+        (previous, partition): (Option<&PreviousSums>, Option<PreviousSums>),
     ) -> Result<(Shared<Factors>, Option<Shared>), MpcError> {
         let ([high, low], own_point) = (self.arrange_digits(digits), session.get_own_point());
         let layouts = [high.get_layout(), low.get_layout()];
@@ -209,11 +192,22 @@ impl Delivery {
             None => vec![high, low],
         };
         sources.extend(previous.map(|sums| sums.shares.clone()));
-        sources.extend(previous.and_then(|sums| sums.idle_shares.clone()));
         let sources = sources.into_iter().map(|source| (source, self.get_lanes())).collect();
-        let mut results = checks.run_linear_layer(session, Step::Addresses, sources).await?;
-        let idle_sums = (previous.filter(|sums| sums.idle_shares.is_some()))
-            .and_then(|previous| Some(results.pop()?.map(|sums| previous.pad_sums(&sums))));
+        #[cfg(test)]
+        let partition = partition.map(|sums| PreviousSums {
+            shares: crate::products::tests::inject_partition_error(sums.shares, session, Step::Addresses),
+            ..sums
+        });
+        let requests = Vec::from_iter(partition.map(|sums| Request::transpose(sums.shares, self.get_lanes())));
+        let has_partition = !requests.is_empty();
+        let mut results = checks.run_linear_layer(session, Step::Addresses, sources, requests).await?;
+        let difference = results.pop_if(|_| has_partition).map(|partition| match previous.zip(results.last()) {
+            Some((previous, total)) => partition.zip(total.as_ref()).map(|(mut sums, total)| {
+                add_scaled(sums.get_shares_mut(), -Fp::ONE, previous.pad_sums(total).get_shares());
+                sums
+            }),
+            None => partition,
+        });
         let factors = Shared::zip_all(results).map(|mut results| {
             let addend = previous.and_then(|previous| Some(previous.pad_sums(&results.pop()?)));
             let [high, low] = match merged_layout {
@@ -228,7 +222,7 @@ impl Delivery {
             )
             .with_addend(addend)
         });
-        Ok((factors, idle_sums))
+        Ok((factors, difference))
     }
 
     /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
@@ -276,20 +270,13 @@ impl Delivery {
         equation
     }
 
-    /// Returns the layout of the mailboxes whose tensor has `layout`.
-    pub fn get_mailbox_layout(&self, Layout { lanes, degree, .. }: Layout, partition_count: u8) -> MailboxLayout {
-        let sum_set = SumSet::from_partition_count(partition_count);
-        MailboxLayout { client_count: self.client_count, lanes, degree, sum_set }
-    }
-
-    /// Orders `mailboxes`, `[(offset, rectangle), lane; e]`, by client. The partitions that it lacks are zero.
-    pub(super) fn extract_mailboxes(&self, mailboxes: &Tensor, partition: Partition) -> MailboxShares {
-        let (layout, rectangle_count) = (mailboxes.get_layout(), self.count_rectangles());
-        let count = usize::from(partition.count);
-        MailboxShares::from_fn(self.get_mailbox_layout(layout, partition.count), |client, index, row| {
+    /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.
+    pub(super) fn extract_mailboxes(&self, mailboxes: &Tensor) -> MailboxShares {
+        let Layout { lanes, degree, .. } = mailboxes.get_layout();
+        let layout = MailboxLayout { client_count: self.client_count, lanes, degree, sum_set: SumSet::All };
+        MailboxShares::from_fn(layout, |client, row| {
             let (rectangle, lane) = self.locate_client(client);
-            let plane = (index + count - usize::from(partition.index)) % count * rectangle_count + rectangle;
-            if plane < layout.plane_count { mailboxes.get_share(row, plane, lane) } else { Fp::ZERO }
+            mailboxes.get_share(row, rectangle, lane)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! The mailboxes, as servers store them between rounds.
 
-use qpost_field::{Elements, Fp, add_assign};
+use qpost_field::{Elements, Fp, add_scaled};
 use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::Layout;
 pub struct MailboxLayout {
     /// The number of mailboxes.
     pub client_count: usize,
-    /// Element e of a partition is lane `e % lanes` of row `e / lanes`.
+    /// Element e of a mailbox is lane `e % lanes` of row `e / lanes`.
     pub lanes: usize,
     /// The degree of each sharing.
     pub degree: usize,
@@ -24,7 +24,7 @@ impl MailboxLayout {
     /// Returns whether a deserialized layout has dimensions that a round can produce.
     pub fn is_valid(&self) -> bool {
         u32::try_from(self.client_count).is_ok()
-            && !matches!(self.sum_set, SumSet::Partitions(0) | SumSet::AllAndPartition(_))
+            && !matches!(self.sum_set, SumSet::Partitions(0) | SumSet::Partition(_))
             && (1..=MAILBOX_ELEMENTS).contains(&self.lanes)
             && (self.lanes - 1..=usize::from(u16::MAX)).contains(&self.degree)
     }
@@ -34,9 +34,17 @@ impl MailboxLayout {
         self.sum_set.count_rows(self.lanes)
     }
 
-    /// Returns those of one partition.
-    fn count_partition_rows(&self) -> usize {
-        self.get_row_count() / self.sum_set.count_segments()
+    /// Returns the layout of the total, and of each partition, of stored mailboxes with this layout.
+    pub fn get_total_layout(self) -> Self {
+        match self.sum_set {
+            SumSet::Partitions(_) => Self { sum_set: SumSet::All, ..self },
+            _ => self,
+        }
+    }
+
+    /// Returns whether shares with this layout can be added to those with `layout`, which may have further mailboxes.
+    pub fn is_addable_to(self, layout: Self) -> bool {
+        self.client_count <= layout.client_count && Self { client_count: layout.client_count, ..self } == layout
     }
 
     /// Returns `[1, sharing; lane]`.
@@ -68,24 +76,42 @@ impl TryFrom<UncheckedShares> for MailboxShares {
 }
 
 impl MailboxShares {
-    /// Wraps `shares`, ordered by client, partition and row. Returns `None` unless `layout` is valid and has as many.
+    /// Wraps `shares`, ordered by client and row. Returns `None` unless `layout` is valid and has as many.
     pub fn new(layout: MailboxLayout, shares: Elements) -> Option<Self> {
         let is_valid =
             layout.is_valid() && layout.client_count.checked_mul(layout.get_row_count()) == Some(shares.len());
         is_valid.then_some(Self { layout, shares })
     }
 
-    /// Builds the shares from `get_share(client, partition, row)`.
-    pub(super) fn from_fn(layout: MailboxLayout, get_share: impl Fn(usize, usize, usize) -> Fp) -> Self {
-        let (mailbox_rows, row_count) = (layout.get_row_count(), layout.count_partition_rows());
-        let shares = (0..layout.client_count * mailbox_rows)
-            .map(|index| get_share(index / mailbox_rows, index % mailbox_rows / row_count, index % row_count));
+    /// Builds the shares from `get_share(client, row)`.
+    pub(super) fn from_fn(layout: MailboxLayout, get_share: impl Fn(usize, usize) -> Fp) -> Self {
+        let row_count = layout.get_row_count();
+        let shares = (0..layout.client_count * row_count).map(|index| get_share(index / row_count, index % row_count));
         Self { layout, shares: Vec::from_iter(shares).into() }
     }
 
-    /// Adds `other`, which has the same layout.
-    pub(super) fn add_shares(&mut self, other: &Self) {
-        add_assign(&mut self.shares.0, &other.shares);
+    /// Adds `factor` times `other`, whose layout must be [addable](MailboxLayout::is_addable_to) to that of these shares.
+    pub(super) fn add_shares(&mut self, factor: Fp, other: &Self) {
+        add_scaled(&mut self.shares.0[..other.shares.len()], factor, &other.shares);
+    }
+
+    /// Returns the shares of the partition with `index`, if the layout has [`SumSet::Partitions`] with that one.
+    pub fn extract_partition(&self, index: u8) -> Option<Self> {
+        matches!(self.layout.sum_set, SumSet::Partitions(count) if index < count).then(|| {
+            let layout = self.layout.get_total_layout();
+            let first_row = usize::from(index) * layout.get_row_count();
+            Self::from_fn(layout, |client, row| self.get_share_at(client)[first_row + row])
+        })
+    }
+
+    /// Returns the shares of the total, which is the sum of any [`SumSet::Partitions`].
+    pub fn into_total(self) -> Self {
+        let layout = self.layout.get_total_layout();
+        if layout == self.layout {
+            return self;
+        }
+        let row_count = layout.get_row_count();
+        Self::from_fn(layout, |client, row| self.get_share_at(client)[row..].iter().step_by(row_count).copied().sum())
     }
 
     /// Returns the layout.
@@ -93,34 +119,24 @@ impl MailboxShares {
         self.layout
     }
 
-    /// Returns one share for each row of each partition of the mailbox of `client`, or none if it has no mailbox.
+    /// Returns one share for each row of the mailbox of `client`, or none if it has no mailbox.
     pub fn get_share(&self, client: ClientId) -> &[Fp] {
         self.get_share_at(client.0 as usize)
     }
 
-    /// Returns the shares of a reply to `client` with `sum_set`, which [`SumSet::choose_reply_set`] has chosen for the layout. A
-    /// mailbox that was added after the commit is empty.
+    /// Returns the shares of a reply to `client` with `sum_set`, whose sums are a prefix of those of the layout. A mailbox that
+    /// was added after the commit is empty.
     pub fn compute_reply_share(&self, client: ClientId, sum_set: SumSet) -> Vec<Fp> {
-        let mut partitions = self.iter_partitions(client.0 as usize);
-        let mut share = vec![Fp::ZERO; self.layout.count_partition_rows()];
-        partitions.clone().for_each(|partition| add_assign(&mut share, partition));
-        if let SumSet::AllAndPartition(index) = sum_set {
-            share.extend(partitions.nth(index.into()).unwrap_or_default());
-        }
+        let mut share = self.get_share(client).to_vec();
         share.resize(sum_set.count_rows(self.layout.lanes), Fp::ZERO);
         share
-    }
-
-    /// Iterates over the shares of each partition of the mailbox with `index`.
-    pub(super) fn iter_partitions(&self, index: usize) -> impl Iterator<Item = &[Fp]> + Clone {
-        self.get_share_at(index).chunks_exact(self.layout.count_partition_rows())
     }
 
     pub(super) fn get_elements(&self) -> &[Fp] {
         &self.shares
     }
 
-    fn get_share_at(&self, index: usize) -> &[Fp] {
+    pub(super) fn get_share_at(&self, index: usize) -> &[Fp] {
         self.shares.chunks_exact(self.layout.get_row_count()).nth(index).unwrap_or_default()
     }
 }

@@ -5,12 +5,13 @@ mod deliver;
 mod entries;
 mod mailbox;
 mod merging;
+mod partition;
 mod rows;
 
 use std::ops::Range;
 
 use qpost_field::{Elements, Fp, Prf};
-use qpost_protocol::mailbox::{SumSet, get_partition_index};
+use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{BODY_ELEMENTS, get_degree};
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::{Digest, ServerSet};
@@ -18,13 +19,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authentication::{RoundTags, are_tags_needed, recover_mailboxes, recover_rows};
 use self::authentication::{TagKeys, request_keys};
-use self::deliver::Partition;
 pub use self::deliver::PreviousMailboxes;
 pub(crate) use self::deliver::{Addresses, Delivery, DeliveryInputs};
 use self::entries::ENTRY_PLANES;
 pub(crate) use self::entries::{assemble_bodies, replace_tags};
 pub use self::mailbox::{MailboxLayout, MailboxShares};
 pub(crate) use self::merging::get_merged_layout;
+use self::partition::add_difference;
+pub use self::partition::{PartitionUpdate, PreviousPartition, ResharePolicy};
 pub use self::rows::{BodyLayout, RowEncoder, RowPart, decode_rows};
 use crate::error::require_argument;
 use crate::layer::{Request, Shared, run_requests, take_array};
@@ -33,15 +35,15 @@ use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lan
 
 /// Where the cells of a round go. Everything but the shares is the same on all participants.
 pub struct Destination {
-    /// The mailboxes so far, or `None` if they are all zero.
+    /// The total of the mailboxes so far, or `None` if they are all zero.
     pub mailboxes: Option<PreviousMailboxes>,
     /// Whether the holders of `mailboxes` add to their shares, if the lanes allow it. That saves their reshare, but no other
     /// server gets shares of the round.
     pub keeps_mailboxes: bool,
     /// The number of mailboxes after the round.
     pub client_capacity: usize,
-    /// The partitions of each of those.
-    pub partition_count: u8,
+    /// The partition that also gets the cells, if the mailboxes have partitions.
+    pub partition: Option<PreviousPartition>,
     /// The number of the first new dropbox row.
     pub first_row: u64,
     /// The number of the first new line of the sender table.
@@ -61,17 +63,30 @@ impl Destination {
             self.first_row,
             self.first_line,
         ));
-        if self.partition_count > 1 {
-            session.extend_transcript(&("partitions", self.partition_count));
+        let partition = self.partition.as_ref().and_then(|partition| partition.sums.as_ref());
+        if let Some(PreviousPartition { reshare_policy, .. }) = self.partition {
+            let sums = partition.map(|sums| (sums.layout, &sums.holders));
+            session.extend_transcript(&("partition", sums, reshare_policy));
         }
-        require_argument(self.partition_count > 0, "partition_count is 0")?;
-        require_argument(previous.is_none_or(|(layout, _)| layout.is_valid()), "the mailbox layout is out of range")
+        let is_valid_total = |layout: MailboxLayout| layout.is_valid() && layout.get_total_layout() == layout;
+        require_argument(
+            previous.is_none_or(|(layout, _)| is_valid_total(layout)),
+            "the mailbox layout is out of range",
+        )?;
+        let is_valid_partition = |layout: MailboxLayout| layout.is_valid() && layout.sum_set == SumSet::All;
+        let message = "the layout of the partition is out of range";
+        require_argument(partition.is_none_or(|sums| is_valid_partition(sums.layout)), message)
+    }
+
+    /// Returns the layout of the new mailboxes.
+    fn get_mailbox_layout(&self, threshold: usize, lanes: usize) -> MailboxLayout {
+        let (client_count, degree) = (self.client_capacity, get_degree(threshold, lanes));
+        MailboxLayout { client_count, lanes, degree, sum_set: SumSet::All }
     }
 
     /// Returns the previous mailboxes if they are kept, which needs the layout of the new ones.
     fn find_kept_mailboxes(&self, threshold: usize, lanes: usize) -> Option<&PreviousMailboxes> {
-        let (degree, sum_set) = (get_degree(threshold, lanes), SumSet::from_partition_count(self.partition_count));
-        let layout = MailboxLayout { client_count: self.client_capacity, lanes, degree, sum_set };
+        let layout = self.get_mailbox_layout(threshold, lanes);
         self.mailboxes.as_ref().filter(|mailboxes| self.keeps_mailboxes && mailboxes.layout == layout)
     }
 
@@ -91,6 +106,10 @@ pub struct RoundOutput {
     pub body_layout: BodyLayout,
     /// The layout of the updated mailboxes.
     pub mailbox_layout: MailboxLayout,
+    /// What the round has done to [`Destination::partition`].
+    pub partition_update: Option<PartitionUpdate>,
+    /// This server's shares of that partition, if they have changed and it holds them. They have `mailbox_layout`.
+    pub partition_shares: Option<MailboxShares>,
     /// The servers that may hold shares.
     pub holders: ServerSet,
     /// The participants that hold none because they lacked the kept mailboxes.
@@ -163,24 +182,30 @@ pub(crate) async fn deliver_cells<C: Channel>(
     lanes: Lanes,
     (mut stage, element_count, others): (SecondStage, usize, Vec<Shared>),
     addresses: Addresses,
-    mut destination: Destination,
+    destination: Destination,
     assemble_bodies: impl FnOnce(Shared, Vec<Shared>) -> (Shared, CommitLines),
 ) -> Result<RoundOutput, MpcError> {
     let mut checks = std::mem::take(&mut stage.checks);
     let is_kept = destination.find_kept_mailboxes(session.config.threshold, lanes.mailbox).is_some();
-    let reshared = destination.mailboxes.take_if(|_| !is_kept);
+    let reshared = destination.mailboxes.as_ref().filter(|_| !is_kept);
     let digits = addresses.digits.each_ref().map(Shared::get_layout);
     let inputs = DeliveryInputs {
         client_count: destination.client_capacity,
         digits: digits[0],
-        previous: reshared.as_ref().map(|mailboxes| mailboxes.layout),
+        previous: reshared.map(|mailboxes| mailboxes.layout),
         allows_merging: !session.config.is_robust && get_merged_layout(digits).is_some(),
     };
     let delivery = Delivery::choose(inputs, lanes);
-    let count = destination.partition_count;
-    let partition = Partition { index: get_partition_index(destination.first_line, count), count };
-    let previous = reshared.map(|mailboxes| delivery.arrange_previous(mailboxes, partition));
-    let (factors, idle_sums) = delivery.factor_mailboxes(session, &mut checks, &addresses, previous.as_ref()).await?;
+    let mailbox_layout = destination.get_mailbox_layout(session.config.threshold, lanes.mailbox);
+    let previous_layout = destination.mailboxes.as_ref().map(|mailboxes| mailboxes.layout);
+    let partition_update =
+        destination.partition.as_ref().map(|partition| partition.choose_update(previous_layout, mailbox_layout));
+    let partition = destination.partition.as_ref().and_then(|partition| partition.sums.as_ref());
+    let [previous, partition_sums] =
+        [reshared, partition.filter(|_| partition_update == Some(PartitionUpdate::Reshared))]
+            .map(|sums| sums.map(|sums| delivery.arrange_previous(sums)));
+    let (factors, difference) =
+        delivery.factor_mailboxes(session, &mut checks, &addresses, (previous.as_ref(), partition_sums)).await?;
 
     // Both results are products with the same dealers, so they share a layer.
     let (elements, body_lanes) = (0..element_count, balance_lanes(stage.cells.get_layout().row_count, lanes.body));
@@ -188,14 +213,15 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let mut requests = Vec::from_iter(others.into_iter().map(|source| Request::transpose(source, body_lanes)));
     let (threshold, max_lanes, other_count) = (session.config.threshold, body_lanes.max(lanes.mailbox), requests.len());
     #[cfg(test)]
-    let idle_sums = idle_sums.map(|sums| crate::products::tests::inject_idle_error(sums, session.config.own_id));
-    requests.extend(idle_sums.map(|sums| Request::transpose(sums, lanes.mailbox)));
+    let difference =
+        difference.map(|sums| crate::products::tests::inject_partition_error(sums, session, Step::Results));
+    requests.extend(difference.map(|sums| Request::transpose(sums, lanes.mailbox)));
     let result_count = products.len() + requests.len();
     if are_tags_needed(session.config.participants.len(), threshold, get_degree(threshold, max_lanes)) {
         let Layout { row_count, column_count, .. } = stage.cells.get_layout();
         let body_count =
             (BODY_ELEMENTS + ENTRY_PLANES) * (column_count / stage.stripe_count) * row_count.div_ceil(body_lanes);
-        let mailbox_count = destination.client_capacity * SumSet::from_partition_count(count).count_rows(lanes.mailbox);
+        let mailbox_count = mailbox_layout.client_count * mailbox_layout.get_row_count();
         requests.extend([request_keys(body_count, body_lanes), request_keys(mailbox_count, lanes.mailbox)]);
     }
     let own_point = session.get_own_point();
@@ -210,22 +236,26 @@ pub(crate) async fn deliver_cells<C: Channel>(
     session.require_holders(ServerSet::default(), 0);
     drop(products);
 
-    let (keys, idle_sums) = (results.split_off(result_count), results.split_off(2 + other_count));
+    let (keys, difference) = (results.split_off(result_count), results.split_off(2 + other_count).pop());
     let (others, [bodies, mailboxes]) = (results.split_off(2), take_array(&mut results));
     let (bodies, lines) = assemble_bodies(stage.extract_elements(bodies, &elements), others);
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
-    let mailbox_layout = delivery.get_mailbox_layout(mailboxes.get_layout(), count);
-    let mailboxes = (idle_sums.into_iter())
-        .fold(mailboxes, |sums, idle| sums.zip(idle).map(|(sums, idle)| sums.concatenate_planes(&idle)));
     let (mut mailboxes, mut non_holders) =
-        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums, partition)), ServerSet::default());
-    if let Some(PreviousMailboxes { layout, holders, shares }) = destination.mailboxes {
-        // The new sums are a fresh sharing of one partition of every mailbox, so adding them also refreshes its shares.
-        let shares = shares.filter(|shares| shares.get_layout() == layout && holders.contains(session.config.own_id));
-        non_holders = session.config.participants.difference(&holders);
-        let kept = Shared::from_option(holders, shares.map(Some), || None);
+        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums)), ServerSet::default());
+    let reshared_partition = difference.map(|difference| {
+        difference.zip(mailboxes.as_ref()).map(|(difference, addend)| {
+            let mut sums = delivery.extract_mailboxes(&difference);
+            sums.add_shares(Fp::ONE, addend);
+            sums
+        })
+    });
+    if let Some(previous @ PreviousMailboxes { holders, .. }) = destination.mailboxes.as_ref().filter(|_| is_kept) {
+        // The new sums are a fresh sharing of every mailbox, so adding them also refreshes its shares.
+        let shares = previous.find_shares().filter(|_| holders.contains(session.config.own_id));
+        non_holders = session.config.participants.difference(holders);
+        let kept = Shared::from_option(holders.clone(), shares.map(Some), || None);
         mailboxes = mailboxes.zip(kept).map(|(mut sums, kept)| {
-            kept.iter().for_each(|kept| sums.add_shares(kept));
+            kept.inspect(|kept| sums.add_shares(Fp::ONE, kept));
             sums
         });
     }
@@ -264,5 +294,21 @@ pub(crate) async fn deliver_cells<C: Channel>(
         mailboxes,
         tags: RoundTags::from_results(keys, tags),
     });
-    Ok(RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, shares, transcript })
+    let partition_shares = match partition_update {
+        Some(PartitionUpdate::Added) => {
+            shares.as_ref().and_then(|own| add_difference(partition, &own.mailboxes, destination.mailboxes.as_ref()))
+        }
+        _ => reshared_partition.and_then(Shared::into_held),
+    };
+    Ok(RoundOutput {
+        body_layout,
+        mailbox_layout,
+        partition_update,
+        partition_shares,
+        holders,
+        non_holders,
+        row_senders,
+        shares,
+        transcript,
+    })
 }

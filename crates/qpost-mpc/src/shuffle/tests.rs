@@ -12,10 +12,10 @@ use rand_chacha::ChaCha20Rng;
 use super::*;
 use crate::memory::{MemoryNetwork, reconstruct_elements, share_tensor};
 use crate::products::tests::{
-    HAS_SECRET_FACTORS, IDLE_ERROR_DEALERS, INJECTED_ERROR, InjectedError, record_equation_values,
+    HAS_SECRET_FACTORS, INJECTED_ERROR, InjectedError, PARTITION_ERROR, record_equation_values,
 };
 use crate::publish::{Delivery, DeliveryInputs};
-use crate::{MailboxLayout, MailboxShares, PreviousMailboxes};
+use crate::{MailboxLayout, MailboxShares, PreviousMailboxes, PreviousPartition, ResharePolicy};
 
 const THRESHOLD: usize = 4;
 const LANES: Lanes = Lanes { product: 4, check: 2, body: 3, mailbox: 4 };
@@ -53,15 +53,16 @@ async fn deliver_cells(
     preparations: &BTreeMap<ServerId, Preparation>,
     are_dummies: bool,
 ) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
-    deliver_with_lanes(network, preparations, are_dummies, (LANES, true), 1).await
+    deliver_with_lanes(network, preparations, are_dummies, (LANES, true), false).await
 }
 
+/// Returns the shares of the total, or with `reshares_partition` those of a partition that was zero.
 async fn deliver_with_lanes(
     network: &mut MemoryNetwork,
     preparations: &BTreeMap<ServerId, Preparation>,
     are_dummies: bool,
     (lanes, has_mailboxes): (Lanes, bool),
-    partition_count: u8,
+    reshares_partition: bool,
 ) -> BTreeMap<ServerId, Result<MailboxShares, MpcError>> {
     let (servers, mut rng) = (list_servers(), ChaCha20Rng::seed_from_u64(1));
     let (cell_layout, degree) = (CellLayout::from_capacity(CLIENT_COUNT), THRESHOLD + LANES.product - 1);
@@ -90,18 +91,21 @@ async fn deliver_with_lanes(
             PreparedShuffle { id: preparation.get_id(), holders: servers.clone(), shares: Some(preparation) };
         let layout = MailboxLayout { client_count: CLIENT_COUNT, lanes: LANES.mailbox, degree, sum_set: SumSet::All };
         let shares = MailboxShares::new(layout, vec![Fp::ZERO; CLIENT_COUNT * layout.get_row_count()].into());
-        let mailboxes = has_mailboxes.then(|| PreviousMailboxes { layout, holders: servers.clone(), shares });
+        let create_zeros = || PreviousMailboxes { layout, holders: servers.clone(), shares: shares.clone() };
+        let mailboxes = has_mailboxes.then(create_zeros);
+        let partition = reshares_partition
+            .then(|| PreviousPartition { sums: Some(create_zeros()), reshare_policy: ResharePolicy::Always });
         let destination = Destination {
             mailboxes,
             keeps_mailboxes: false,
             client_capacity: CLIENT_COUNT,
-            partition_count,
+            partition,
             first_row: 0,
             first_line: 0,
             spare_holder_count: 0,
         };
         let (output, _) = shuffle_cells(session, lanes, vec![group], vec![prepared], destination).await?;
-        Ok(output.shares.unwrap().mailboxes)
+        Ok(if reshares_partition { output.partition_shares.unwrap() } else { output.shares.unwrap().mailboxes })
     };
     network.run_attempt(&servers, ServerId(19), THRESHOLD, protocol).await
 }
@@ -122,27 +126,21 @@ async fn wrong_value_in_any_deferred_reshare_fails_the_attempt_and_accuses_only_
 }
 
 #[tokio::test(start_paused = true)]
-async fn wrong_value_in_the_first_reshare_of_the_idle_partitions_fails_the_attempt_and_accuses_only_its_dealers() {
-    let (preparations, mut network) = (create_preparations().await, MemoryNetwork::new(1));
-    INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 3 }));
-    let results = deliver_with_lanes(&mut network, &preparations, false, (LANES, true), 3).await;
-    assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
-    let evidence = network.take_evidence();
-    assert!(evidence.len() == 20 && evidence.iter().all(|(_, own)| own.accused.is_subset(&list_byzantine_servers())));
-}
-
-#[tokio::test(start_paused = true)]
-async fn syndromes_remove_the_dealers_of_wrong_values_in_the_second_reshare_of_the_idle_partitions() {
-    let (preparations, mut mailboxes) = (create_preparations().await, Vec::new());
-    for dealers in [ServerSet::default(), list_byzantine_servers()] {
-        IDLE_ERROR_DEALERS.set(dealers.clone());
-        let mut network = MemoryNetwork::new(1);
-        let results = deliver_with_lanes(&mut network, &preparations, false, (LANES, true), 3).await;
+async fn syndromes_remove_the_dealers_of_wrong_values_in_either_transposition_of_the_partition() {
+    let preparations = create_preparations().await;
+    let open_mailbox = |results: BTreeMap<_, Result<MailboxShares, _>>| {
         let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(ClientId(0)).to_vec())).collect();
-        mailboxes.push(reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap());
-        assert_eq!(network.take_evidence().pop().map(|(_, own)| own.accused).unwrap_or_default(), dealers);
+        reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap()
+    };
+    let expected =
+        open_mailbox(deliver_with_lanes(&mut MemoryNetwork::new(1), &preparations, false, (LANES, true), true).await);
+    for step in [Step::Addresses, Step::Results] {
+        PARTITION_ERROR.set(Some((list_byzantine_servers(), step)));
+        let mut network = MemoryNetwork::new(1);
+        let partition = open_mailbox(deliver_with_lanes(&mut network, &preparations, false, (LANES, true), true).await);
+        assert!(partition == expected, "the error in {step:?} has changed the partition");
+        assert_eq!(network.take_evidence().pop().map(|(_, own)| own.accused), Some(list_byzantine_servers()));
     }
-    assert!(mailboxes[0] == mailboxes[1], "the error has changed a partition");
 }
 
 #[tokio::test(start_paused = true)]
@@ -205,7 +203,7 @@ async fn wrong_value_of_merged_digits_reveals_a_random_value_and_accuses_only_it
         INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 0 }));
         let mut network = MemoryNetwork::new(1);
         let get_values = record_equation_values(&mut network, THRESHOLD, LANES);
-        let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false), 1).await;
+        let results = deliver_with_lanes(&mut network, &preparations, are_dummies, (lanes, false), false).await;
         let accused = ServerSet::from_iter(network.take_evidence().iter().flat_map(|(_, own)| own.accused.iter()));
         assert!(results.values().all(|result| matches!(result, Err(MpcError::NonzeroSyndrome))));
         assert!(!accused.is_empty() && accused.is_subset(&list_byzantine_servers()));

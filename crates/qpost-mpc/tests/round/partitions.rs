@@ -1,48 +1,72 @@
-//! Mailboxes of several partitions.
+//! The partition to which a round delivers besides the total.
+
+use std::collections::BTreeMap;
 
 use qpost_field::{Fp, add_assign, add_scaled};
-use qpost_mpc::memory::reconstruct_elements;
-use qpost_protocol::ClientId;
-use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
+use qpost_mpc::PartitionUpdate::{Added, Omitted, Reshared};
+use qpost_mpc::ResharePolicy::{Always, IfLayoutDiffers, Never};
+use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
+use qpost_protocol::{ClientId, ServerSet};
 
 use crate::world::*;
 
-/// Returns the sums of the last segment of a reply to `client` in `round`.
-fn open_partition(world: &World, client: ClientId, round: usize) -> Vec<Fp> {
-    let layout = world.mailboxes.values().next().expect("the mailboxes have holders").get_layout();
-    let sum_set = layout.sum_set.choose_reply_set(true, round as u64);
-    assert_eq!(layout.sum_set, SumSet::from_partition_count(world.partition_count));
-    let shares = world.mailboxes.iter().map(|(&id, own)| (id, own.compute_reply_share(client, sum_set))).collect();
-    let elements = reconstruct_elements(&shares, layout.lanes, layout.degree).expect("the shares are consistent");
-    let segment_length = elements.len() / sum_set.count_segments();
-    elements[elements.len() - segment_length..][..MAILBOX_ELEMENTS].to_vec()
+#[tokio::test(start_paused = true)]
+async fn partition_has_the_cells_of_exactly_the_rounds_that_do_not_omit_them() {
+    for is_robust in [false, true] {
+        let (mut world, zeros) = (World::new(20, 30, 4), vec![Fp::ZERO; MAILBOX_ELEMENTS]);
+        world.network.set_configuration(move |config| config.is_robust = is_robust);
+        let mut expected = BTreeMap::<ClientId, Vec<Fp>>::new();
+        let rounds = [
+            ("first total", false, Always, Some(Added), 0..20),
+            ("other partition", false, Never, None, 0..20),
+            ("kept total", true, IfLayoutDiffers, Some(Added), 0..20),
+            ("new servers and mailboxes", false, IfLayoutDiffers, Some(Added), 2..20),
+            ("kept total", true, Always, Some(Reshared), 2..22),
+            ("new lanes", false, Never, Some(Omitted), 2..22),
+            ("kept total", true, Never, Some(Omitted), 2..22),
+            ("reshared total", false, IfLayoutDiffers, Some(Reshared), 2..22),
+            ("new lanes", false, IfLayoutDiffers, Some(Reshared), 2..22),
+        ];
+        for (round, (event, keeps_mailboxes, policy, update, holders)) in rounds.into_iter().enumerate() {
+            (world.keeps_mailboxes, world.reshare_policy) = (keeps_mailboxes, update.map(|_| policy));
+            match event {
+                "new servers and mailboxes" => {
+                    (world.servers, world.parameters.client_capacity) = (create_servers(2..22), 55)
+                }
+                "new lanes" => world.lanes.mailbox = if round == 5 { world.lanes.mailbox + 1 } else { 1 },
+                _ => {}
+            }
+            let (previous, messages) = (world.delivered.clone(), world.create_messages(10, 10));
+            let group = world.share_messages(&messages);
+            let shuffled = unwrap_results(world.run_shuffle(&[group]).await);
+            world.commit_round(&shuffled, &messages);
+            assert!(shuffled.values().all(|(own, _)| own.partition_update == update), "round is {round}");
+            let shares = shuffled.into_iter().filter_map(|(id, (own, _))| Some((id, own.partition_shares?)));
+            let shares = BTreeMap::from_iter(shares);
+            assert_eq!(shares.is_empty(), matches!(update, None | Some(Omitted)), "round is {round}");
+            if !shares.is_empty() {
+                world.partition = shares;
+                for (client, sums) in &world.delivered {
+                    let target = expected.entry(*client).or_insert_with(|| zeros.clone());
+                    add_assign(target, sums);
+                    add_scaled(target, -Fp::ONE, previous.get(client).unwrap_or(&zeros));
+                }
+            }
+            assert_eq!(
+                ServerSet::from_iter(world.partition.keys().copied()),
+                create_servers(holders),
+                "round is {round}"
+            );
+            verify_mailboxes(&world.partition, world.parameters.client_capacity, &expected);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn partitions_keep_the_cells_of_their_commits_through_reshares_and_changes_of_their_number() {
-    for (first_count, is_robust) in [(1, false), (4, true)] {
-        let (mut world, client, zeros) = (World::new(20, 30, 4), ClientId(29), vec![Fp::ZERO; MAILBOX_ELEMENTS]);
-        world.network.set_configuration(move |config| config.is_robust = is_robust);
-        let mut expected = Vec::<Vec<Fp>>::new();
-        let rounds = [(first_count, false), (4, true), (4, true), (4, false), (4, false), (4, true), (1, true)];
-        for (round, (partition_count, keeps_mailboxes)) in rounds.into_iter().enumerate() {
-            (world.partition_count, world.keeps_mailboxes) = (partition_count, keeps_mailboxes);
-            if round == 4 {
-                (world.servers, world.parameters.client_capacity) = (create_servers(3..23), 55);
-                world.lanes.mailbox += 1;
-            }
-            let count = usize::from(partition_count);
-            for (index, sums) in std::mem::replace(&mut expected, vec![zeros.clone(); count]).iter().enumerate() {
-                add_assign(&mut expected[index % count], sums);
-            }
-            let target = &mut expected[world.line_count as usize % count];
-            add_scaled(target, -Fp::ONE, world.delivered.get(&client).unwrap_or(&zeros));
-            world.run_round(10, 10).await;
-            add_assign(target, &world.delivered[&client]);
-            for (index, sums) in expected.iter().enumerate() {
-                assert!(open_partition(&world, client, index) == *sums, "round is {round}, and index is {index}");
-            }
-            assert!(round != 5 || !expected.contains(&zeros), "a partition has no cell");
-        }
-    }
+async fn round_that_does_not_reshare_its_partition_needs_none_of_its_holders() {
+    let mut world = World::new(20, 30, 4);
+    world.run_round(10, 10).await;
+    world.partition = BTreeMap::from_iter(world.mailboxes.clone().pop_first());
+    world.reshare_policy = Some(Never);
+    world.run_round(10, 10).await;
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qpost_field::{Fp, Matrix, add_assign, add_scaled};
+use qpost_field::{Fp, Matrix, add_assign};
 use qpost_mpc::memory::{Envelope, MemoryNetwork, reconstruct_elements, share_tensor};
 use qpost_mpc::{
     Destination, InputGroup, Lanes, Layout, MailboxShares, MpcError, Preparation, PreparedShuffle, PreviousMailboxes,
-    Rejections, RoundOutput, RowEncoder, decode_rows, prepare_shuffles, shuffle_cells,
+    PreviousPartition, Rejections, ResharePolicy, RoundOutput, RowEncoder, decode_rows, prepare_shuffles,
+    shuffle_cells,
 };
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::code::Code;
@@ -86,13 +87,14 @@ pub struct World {
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
     pub keeps_mailboxes: bool,
-    pub partition_count: u8,
+    /// The shares of the partition to which rounds deliver. It is zero without any.
+    pub partition: BTreeMap<ServerId, MailboxShares>,
+    /// `None` for mailboxes without partitions.
+    pub reshare_policy: Option<ResharePolicy>,
     row_count: u64,
     pub line_count: u64,
     /// The expected sums of each mailbox that is not empty.
     pub delivered: BTreeMap<ClientId, Vec<Fp>>,
-    /// The client, the partition and the sums of each cell among those that a commit has delivered.
-    cell_sums: Vec<(ClientId, usize, Vec<Fp>)>,
 }
 
 impl World {
@@ -108,11 +110,11 @@ impl World {
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
             keeps_mailboxes: false,
-            partition_count: 1,
+            partition: BTreeMap::new(),
+            reshare_policy: None,
             row_count: 7,
             line_count: 556,
             delivered: BTreeMap::new(),
-            cell_sums: Vec::new(),
         }
     }
 
@@ -230,16 +232,19 @@ impl World {
     pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
         let (all, client_capacity, first_row, first_line) =
             (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count, self.line_count);
-        let (keeps_mailboxes, partition_count) = (self.keeps_mailboxes, self.partition_count);
+        let (keeps_mailboxes, partition, reshare_policy) =
+            (self.keeps_mailboxes, self.partition.clone(), self.reshare_policy);
         move |own_id| {
-            let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
-            let mailboxes =
-                all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares });
+            let [mailboxes, sums] = [&all, &partition].map(|all| {
+                let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
+                all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares })
+            });
+            let partition = reshare_policy.map(|reshare_policy| PreviousPartition { sums, reshare_policy });
             Destination {
                 mailboxes,
                 keeps_mailboxes,
                 client_capacity,
-                partition_count,
+                partition,
                 first_row,
                 first_line,
                 spare_holder_count: 0,
@@ -290,7 +295,6 @@ impl World {
         let mut entries = layout.lines.read_entries(lines);
         assert_eq!((indices.len(), entries.len()), (messages.len(), if is_legacy { 0 } else { messages.len() }));
         let indices = Vec::from_iter(messages.iter().map(|message| indices[&message.body[CIPHERTEXT_ELEMENTS]]));
-        self.cell_sums.iter_mut().for_each(|(_, partition, _)| *partition %= usize::from(self.partition_count));
         for (Message { body, recipient }, &index) in messages.iter().zip(&indices) {
             let position = Position::from_linear_index(self.row_count * COLUMN_COUNT as u64 + index as u64);
             let (mut sums, value) = (vec![Fp::ZERO; MAILBOX_ELEMENTS], position.to_element());
@@ -308,14 +312,13 @@ impl World {
             }
             if let Some(recipient) = *recipient {
                 add_assign(self.delivered.entry(recipient).or_insert_with(|| vec![Fp::ZERO; MAILBOX_ELEMENTS]), &sums);
-                self.cell_sums.push((recipient, (self.line_count % u64::from(self.partition_count)) as usize, sums));
             }
         }
         self.row_count += layout.get_row_count();
         self.line_count += u64::from(layout.lines.line_count);
         self.mailboxes =
             shuffled.iter().filter_map(|(&id, (own, _))| Some((id, own.shares.clone()?.mailboxes))).collect();
-        self.verify_mailboxes();
+        verify_mailboxes(&self.mailboxes, self.parameters.client_capacity, &self.delivered);
         indices
     }
 
@@ -330,39 +333,6 @@ impl World {
         shuffled.into_keys().collect()
     }
 
-    /// Returns the expected sums of each partition of `client`. The first also has those that no commit has delivered.
-    fn list_expected_partitions(&self, client: ClientId) -> Vec<Vec<Fp>> {
-        let mut partitions = vec![vec![Fp::ZERO; MAILBOX_ELEMENTS]; self.partition_count.into()];
-        self.delivered.get(&client).inspect(|sums| add_assign(&mut partitions[0], sums));
-        for (_, partition, sums) in self.cell_sums.iter().filter(|cell| cell.0 == client) {
-            add_scaled(&mut partitions[0], -Fp::ONE, sums);
-            add_assign(&mut partitions[*partition], sums);
-        }
-        partitions
-    }
-
-    /// Asserts the sums of each stored partition, and those of each reply.
-    fn verify_mailboxes(&self) {
-        let layout = self.mailboxes.values().next().expect("the mailboxes have holders").get_layout();
-        let clients = (0..self.parameters.client_capacity as u32).map(ClientId);
-        let open_segments = |get_share: &dyn Fn(&MailboxShares, ClientId) -> Vec<Fp>| {
-            let get_shares = |own| clients.clone().flat_map(|client| get_share(own, client)).collect();
-            let shares = self.mailboxes.iter().map(|(&id, own)| (id, get_shares(own))).collect();
-            let elements =
-                reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
-            let segments = elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes);
-            Vec::from_iter(segments.map(|segment| segment[..MAILBOX_ELEMENTS].to_vec()))
-        };
-        let partitions = open_segments(&|own, client| own.get_share(client).to_vec());
-        let replies = open_segments(&|own, client| own.compute_reply_share(client, SumSet::All));
-        assert_eq!(partitions.len(), self.parameters.client_capacity * usize::from(self.partition_count));
-        for ((client, stored), reply) in clients.zip(partitions.chunks(self.partition_count.into())).zip(replies) {
-            assert!(stored == self.list_expected_partitions(client), "a partition of client {client} is wrong");
-            let expected = self.delivered.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
-            assert!(reply == expected, "the mailbox of client {client} is wrong");
-        }
-    }
-
     /// Runs and commits a round in which no server may fail and no submission may be rejected.
     pub async fn run_round(&mut self, count: usize, real_count: usize) -> Vec<usize> {
         let messages = self.create_messages(count, real_count);
@@ -370,6 +340,31 @@ impl World {
         let shuffled = unwrap_results(self.run_shuffle(&[group]).await);
         assert!(shuffled.values().all(|(_, rejections)| rejections.invalid.is_empty()));
         self.commit_round(&shuffled, &messages)
+    }
+}
+
+/// Asserts that the stored `shares` and the replies from them have `client_count` mailboxes, which are zero unless `expected` has them.
+pub fn verify_mailboxes(
+    shares: &BTreeMap<ServerId, MailboxShares>,
+    client_count: usize,
+    expected: &BTreeMap<ClientId, Vec<Fp>>,
+) {
+    let layout = shares.values().next().expect("the mailboxes have holders").get_layout();
+    let clients = (0..client_count as u32).map(ClientId);
+    let open_mailboxes = |get_share: &dyn Fn(&MailboxShares, ClientId) -> Vec<Fp>| {
+        let get_shares = |own| clients.clone().flat_map(|client| get_share(own, client)).collect();
+        let shares = shares.iter().map(|(&id, own)| (id, get_shares(own))).collect();
+        let elements =
+            reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
+        let mailboxes = elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes);
+        Vec::from_iter(mailboxes.map(|sums| sums[..MAILBOX_ELEMENTS].to_vec()))
+    };
+    let stored = open_mailboxes(&|own, client| own.get_share(client).to_vec());
+    let replies = open_mailboxes(&|own, client| own.compute_reply_share(client, SumSet::All));
+    assert_eq!(stored.len(), client_count);
+    for ((client, stored), reply) in clients.zip(stored).zip(replies) {
+        let expected = expected.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
+        assert!(stored == expected && reply == expected, "the mailbox of client {client} is wrong");
     }
 }
 

@@ -20,7 +20,7 @@ use crate::epoch::Epoch;
 use crate::input::Packing;
 use crate::keys::LinkKey;
 use crate::lineage::Lineage;
-use crate::mailbox::SumSet;
+use crate::mailbox::{PARTITION_COUNT, SumSet};
 use crate::parameters::{get_dealer_quorum, get_degree};
 use crate::poll::{FetchContext, FetchSecrets, FetchUpload};
 use crate::table::TableExtent;
@@ -57,7 +57,15 @@ pub struct MailboxFormat {
     pub lineage: Lineage,
 }
 
+/// Tells apart the mailbox replies to one fetch: the round of the commit, and whether the reply has a partition.
+pub type MailboxReplyId = (Round, bool);
+
 impl MailboxFormat {
+    /// Returns the identifier of a reply with this format.
+    pub fn get_reply_id(&self) -> MailboxReplyId {
+        (self.commit_round, self.sum_set.find_partition().is_some())
+    }
+
     /// Returns the length of a padded share with its authenticator, or `None` if no sharing has this format.
     pub fn get_share_length(&self) -> Option<usize> {
         Some(self.get_packing()?.get_row_count() + AUTHENTICATOR_ELEMENTS)
@@ -83,8 +91,13 @@ impl MailboxFormat {
 
     fn get_packing(&self) -> Option<Packing> {
         let is_valid = self.degree <= u16::MAX.into() && (1..=self.degree + 1).contains(&self.lanes);
-        (is_valid && !matches!(self.sum_set, SumSet::Partitions(_))).then_some(Packing {
-            segment_count: self.sum_set.count_segments(),
+        let is_reply_set = match self.sum_set {
+            SumSet::Short | SumSet::All | SumSet::Legacy => true,
+            SumSet::Partitions(_) => false,
+            SumSet::Partition(id) => id.index < PARTITION_COUNT,
+        };
+        (is_valid && is_reply_set).then_some(Packing {
+            segment_count: 1,
             segment_length: self.sum_set.get_indices().len(),
             lanes: self.lanes,
         })

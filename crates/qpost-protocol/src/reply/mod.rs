@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Prf, get_party_point};
 
 pub use self::availability::RowAvailability;
-pub use self::mailbox::{MailboxFormat, MailboxReply, pad_mailbox_share};
+pub use self::mailbox::{MailboxFormat, MailboxReply, MailboxReplyId, pad_mailbox_share};
 pub use self::outcome::{FetchClass, PollOutcome};
 pub use self::polls::{PadSet, PollFormat, PollReply, Polled, get_partner_column, pad_poll_share};
 pub(crate) use self::syndromes::PadSyndromes;

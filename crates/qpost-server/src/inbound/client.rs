@@ -193,9 +193,9 @@ async fn handle_request(
             let id = SubmissionId { round, client };
             return inbound.polls.accept_fetch(id, epoch, upload, responses.clone()).err().map(Response::Refused);
         }
-        (Request::GetMailboxRemainder { round, commit_round }, _) => {
+        (Request::GetMailboxRemainder { round, reply_id }, _) => {
             let fetch = inbound.polls.find_fetch(SubmissionId { round, client }, responses)?;
-            return fetch.take_mailbox_remainder(commit_round);
+            return fetch.take_mailbox_remainder(reply_id);
         }
         (Request::Syndromes { round, values }, _) => {
             inbound

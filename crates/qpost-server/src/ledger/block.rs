@@ -15,6 +15,7 @@ use super::closing::EpochRelease;
 use super::exclusions::Accusation;
 use super::holders::RowReport;
 use super::joint_joins::JoinRequest;
+use super::partitions::PartitionTurn;
 use super::reencoding::EncodingReport;
 
 /// The most transactions in one block.
@@ -26,6 +27,7 @@ pub struct Block {
     /// The round by the proposer's clock.
     pub round: Round,
     /// The result of an attempt, if one has enough holders.
+    #[serde(with = "versioned_action")]
     pub action: Option<Action>,
     /// Changes of the membership, applied after `action`.
     pub transactions: Vec<Transaction>,
@@ -89,6 +91,9 @@ pub struct Action {
     pub result: RoundResult,
     /// The cell identifier of each accepted submission, in ascending order of submission. Those that exceed a block are omitted.
     pub cell_ids: Vec<Fp>,
+    /// What the attempt did to a partition, if the mailboxes have partitions. A block carries it in the action's variant.
+    #[serde(skip)]
+    pub partition_turn: Option<PartitionTurn>,
 }
 
 /// A finished shuffle and delivery. Its submissions are never shuffled again.
@@ -117,6 +122,42 @@ pub struct RoundResult {
 impl Action {
     /// Returns the hash that holders announce.
     pub fn compute_digest(&self) -> Digest {
-        hash_value("action", self)
+        match &self.partition_turn {
+            None => hash_value("action", self),
+            Some(turn) => hash_value("action 6", &(self, turn)),
+        }
+    }
+}
+
+/// Encodes the action of a block. The first two variants have the bytes of the `Option` in the blocks of protocol version 5.
+mod versioned_action {
+    use std::borrow::Cow;
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Action, PartitionTurn};
+
+    #[derive(Serialize, Deserialize)]
+    enum EncodedAction<'a> {
+        None,
+        V5(Cow<'a, Action>),
+        V6(Cow<'a, Action>, PartitionTurn),
+    }
+
+    pub fn serialize<S: Serializer>(action: &Option<Action>, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match action.as_ref().map(|action| (Cow::Borrowed(action), action.partition_turn)) {
+            None => EncodedAction::None,
+            Some((action, None)) => EncodedAction::V5(action),
+            Some((action, Some(turn))) => EncodedAction::V6(action, turn),
+        };
+        encoded.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Action>, D::Error> {
+        Ok(match EncodedAction::deserialize(deserializer)? {
+            EncodedAction::None => None,
+            EncodedAction::V5(action) => Some(action.into_owned()),
+            EncodedAction::V6(action, turn) => Some(Action { partition_turn: Some(turn), ..action.into_owned() }),
+        })
     }
 }

@@ -32,6 +32,7 @@ use super::exclusions::Exclusions;
 use super::floor::MemberPeak;
 use super::holders::RowHolders;
 use super::members::{Departures, Member};
+use super::partitions::Partitions;
 use super::reencoding::Reencoding;
 use super::restart::Restarts;
 use super::retention::Retention;
@@ -104,6 +105,9 @@ pub struct LedgerState {
     pub sealed: Option<V1SealedRound>,
     pub committed: Option<CommittedRound>,
     pub commits: Commits,
+    /// Empty before [`Rules::V6`], from which snapshots and `compute_digest` append it. [`Self::list_partitions`] reads it.
+    #[serde(skip)]
+    pub partitions: Box<Partitions>,
     pub submissions: Submissions,
 
     // The dropbox
@@ -163,6 +167,7 @@ impl LedgerState {
             sealed: None,
             committed: None,
             commits: Commits { coin, threshold, ..Commits::default() },
+            partitions: Box::default(),
             submissions: Submissions::default(),
             rows: 0..genesis.row_count,
             lines: Arc::new(LineIndex::from_prefilled_rows(
@@ -186,12 +191,12 @@ impl LedgerState {
     }
 
     pub fn compute_digest(&self) -> Digest {
-        let domain = match self.rules {
-            Rules::V4 => "ledger state 4",
-            Rules::V5 => "ledger state 5",
-            Rules::V6 => "ledger state 6",
-        };
-        hash_value(domain, &(self, self.directory.get_digest()))
+        let state = (self, self.directory.get_digest());
+        match self.rules {
+            Rules::V4 => hash_value("ledger state 4", &state),
+            Rules::V5 => hash_value("ledger state 5", &state),
+            Rules::V6 => hash_value("ledger state 6", &(state, &self.partitions)),
+        }
     }
 
     pub fn get_parameters(&self) -> &Parameters {

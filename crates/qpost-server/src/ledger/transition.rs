@@ -4,7 +4,7 @@ use qpost_protocol::Round;
 use qpost_protocol::wire::Refusal;
 
 use super::block::{Block, MAX_BLOCK_TRANSACTIONS, RoundResult};
-use super::state::LedgerState;
+use super::state::{LedgerState, Rules};
 
 /// A validator applies a proposed result before it checks its holders. This bound keeps sums of rounds from overflowing.
 const MAX_RESULT_ROUND: Round = 1 << 48;
@@ -67,6 +67,10 @@ impl LedgerState {
             }
             if find_last_round(&action.result) > MAX_RESULT_ROUND {
                 return Err(InvalidBlock::RoundTooLarge);
+            }
+            if action.partition_turn.is_some() {
+                // The first attempt after an upgrade can end before the block that activates the rules.
+                state.rules = state.rules.max(Rules::V6);
             }
             state.apply_commit(action);
             state.submissions.backlog_cursor = self.plan_submission_window(state.get_committed_round()).1;

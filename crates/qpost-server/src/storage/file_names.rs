@@ -20,6 +20,7 @@ pub const FILE_PATTERNS: &[&str] = &[
     "identity.key",
     "link-keys/*",
     "parameter-order.bin",
+    "partitions/*",
     "poll-endorsement",
     "results/*",
     "revocation-orders.bin",

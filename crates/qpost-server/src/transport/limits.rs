@@ -78,9 +78,9 @@ struct NetworkSizes<'a> {
     input_lanes: Vec<usize>,
     /// The fewest lanes of a fetch.
     fetch_lanes: usize,
-    /// The lanes of the latest commit's mailboxes.
+    /// The fewest lanes of the latest commit's mailboxes and of their partitions.
     mailbox_lanes: Option<usize>,
-    /// The elements of a dealing that recovers them. They can have more partitions than the next commit's.
+    /// The elements of a dealing that recovers them. A commit of protocol version 5 has tagged all partitions.
     recovery_elements: usize,
     /// The layout of the latest commit's bodies.
     body_layout: Option<BodyLayout>,
@@ -100,9 +100,11 @@ impl<'a> NetworkSizes<'a> {
             code: Code::from_lanes(state.codes.stored_lanes.first().copied().unwrap_or(1)),
             input_lanes,
             fetch_lanes: fetch_lanes.fold(get_input_lanes(state.members.len(), state.threshold), usize::min),
-            mailbox_lanes: state.committed.as_ref().map(|committed| committed.mailbox_layout.lanes),
+            mailbox_lanes: (state.list_partitions().iter().flatten().map(|partition| partition.layout.lanes))
+                .chain(state.committed.as_ref().map(|committed| committed.mailbox_layout.lanes))
+                .min(),
             recovery_elements: state.committed.as_ref().map(|committed| committed.mailbox_layout).map_or(0, |layout| {
-                let is_partitioned = layout.sum_set.count_segments() > 1;
+                let is_partitioned = layout.get_total_layout() != layout;
                 if is_partitioned { layout.client_count * layout.get_row_count() / layout.lanes } else { 0 }
             }),
             body_layout: state.find_committed_bodies().map(|(_, layout)| layout),
@@ -217,7 +219,6 @@ mod tests {
     use qpost_mpc::cost::Traffic;
     use qpost_protocol::codec::encode;
     use qpost_protocol::mailbox::SumSet;
-    use qpost_protocol::parameters::derive_partition_count;
     use qpost_protocol::parameters::{get_round_quorum, get_threshold};
     use qpost_protocol::poll::{MAX_HEADER_BYTES, list_gateways};
     use qpost_protocol::reply::{PollOutcome, PollReply};
@@ -406,8 +407,7 @@ mod tests {
                 gateway.inspect(|&index| fetch_counts[index] += 1);
             }
             let lanes = Lanes::choose(server_count, live_count, threshold).mailbox;
-            let sum_set = SumSet::from_partition_count(derive_partition_count(client_count, threshold));
-            let mailbox_bytes = (sum_set.choose_reply_set(true, 0).count_rows(lanes) + 2) * ELEMENT_BYTES;
+            let mailbox_bytes = (SumSet::All.count_rows(lanes) + 2) * ELEMENT_BYTES;
             let poll_bytes = FetchScheme::from_epoch(&epoch)
                 .get_reply_share_length(qpost_protocol::poll::FetchWidth::Narrow)
                 * ELEMENT_BYTES;

@@ -122,8 +122,8 @@ impl Observer for LogObserver {
         }
     }
 
-    fn intercept_partition_count(&self, partition_count: &mut u8) {
-        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_partition_count(partition_count));
+    fn intercept_partition_use(&self, has_partitions: &mut bool) {
+        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_partition_use(has_partitions));
     }
 
     fn intercept_poll_share(&self, key: &LinkKey, context: &FetchContext, format: PollFormat, share: &mut [Fp]) {

@@ -326,7 +326,7 @@ fn mutated_requests_of_a_client_cause_no_panic() {
         Request::GetStatus { round: 1 },
         Request::GetDirectoryDigest { generation: 0, start_index: 1, length: 1 },
         Request::GetRetiredClients,
-        Request::GetMailboxRemainder { round: 1, commit_round: 1 },
+        Request::GetMailboxRemainder { round: 1, reply_id: (1, false) },
         Request::Syndromes { round: 1, values: vec![qpost_field::Fp::ONE; 4].into() },
     ]);
     let (admissions, parameters) = (list_admissions(&cluster), cluster.network.genesis.value.parameters.value.clone());

@@ -6,7 +6,7 @@ use std::ops::Range;
 use qpost_field::{Fp, add_assign};
 use qpost_protocol::code::Code;
 use qpost_protocol::legacy::{self, IndexEntry};
-use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, PARTITION_COUNT, SumSet, add_cells};
 use qpost_protocol::position::Position;
 use qpost_protocol::table::{Page, PageGeometry};
 use qpost_protocol::window::PageWindow;
@@ -46,14 +46,11 @@ impl Deliveries {
         sums
     }
 
-    /// Returns the sums of a reply with `sum_set` from a `mailbox` of `partition_count` partitions.
-    pub fn compute_reply_sums(&mut self, mailbox: ClientId, partition_count: u8, sum_set: SumSet) -> Vec<Fp> {
+    /// Returns the sums of a reply with `sum_set` from `mailbox`.
+    pub fn compute_reply_sums(&mut self, mailbox: ClientId, sum_set: SumSet) -> Vec<Fp> {
         let mut sums = vec![Fp::ZERO; sum_set.get_indices().len()];
-        for index in 0..partition_count {
+        for index in sum_set.find_partition().map_or(0..PARTITION_COUNT, |id| id.index..id.index + 1) {
             add_assign(&mut sums, &self.compute_sums((mailbox, index))[sum_set.get_indices()]);
-        }
-        if let SumSet::AllAndPartition(index) = sum_set {
-            sums.extend_from_slice(self.compute_sums((mailbox, index)));
         }
         sums
     }

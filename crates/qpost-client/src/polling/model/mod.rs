@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_field::Fp;
-use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::mailbox::{PartitionId, SumSet, get_partition_index};
 use qpost_protocol::parameters::{COLUMN_COUNT, FETCH_CELLS};
 use qpost_protocol::poll::{FetchHeader, PriorityLimit, select_deferred_fetches};
 use qpost_protocol::position::Position;
@@ -231,15 +231,19 @@ impl Model {
                 (&mut self.mailboxes[inputs.mailbox_index], self.network.summarize_mailbox(round));
             let reset_line = self.reset_round.saturating_sub(self.network.legacy_round_count);
             summary.table.first_mailbox_line = summary.table.first_line.max(reset_line);
-            let partition_count = self.network.partition_count;
-            let sum_set = SumSet::from_partition_count(partition_count).choose_reply_set(header.has_all_sums, round);
-            let sums = self.deliveries.compute_reply_sums(inputs.mailbox, partition_count, sum_set);
             let rows = self.network.get_rows(self.reset_round).end..self.row_count;
-            let reading =
-                MailboxReading { rows, table: summary.table, round, ..MailboxReading::from_sums(sum_set, sums) };
+            let mut create_reading = |sum_set| {
+                let sums = self.deliveries.compute_reply_sums(inputs.mailbox, sum_set);
+                MailboxReading { sums, rows: rows.clone(), table: summary.table, round }
+            };
+            let reading = create_reading(SumSet::All.choose_reply_set(header.has_all_sums));
+            self.backlog.apply_reading(inputs.mailbox, Some(reading));
+            if self.network.has_partitions && header.has_all_sums {
+                let id = PartitionId { index: get_partition_index(round), first_stage: 0 };
+                self.backlog.apply_partition(inputs.mailbox, id, create_reading(SumSet::Partition(id)));
+            }
             let lines = summary.table.first_line..summary.table.line_count;
             schedule.record_mailbox(round, summary);
-            self.backlog.apply_reading(inputs.mailbox, Some(reading));
             self.record_group_extents(lines);
             if header.is_mailbox_only {
                 continue;

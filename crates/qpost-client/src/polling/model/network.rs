@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::mailbox::get_partition_index;
-use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, derive_partition_count};
+use qpost_protocol::parameters::{COLUMN_COUNT, Parameters, has_partitions};
 use qpost_protocol::poll::{
     Demand, FetchHeader, FetchScheme, FetchWidth, PriorityLimit, ROUTINE_NICENESS, get_long_budget,
     select_deferred_fetches,
@@ -38,8 +38,8 @@ pub struct ModelNetwork {
     pub retention_rounds: u64,
     /// The mailboxes that send. Each commit has one line of their entries.
     pub sender_count: u32,
-    /// The partitions of a mailbox.
-    pub partition_count: u8,
+    /// Whether the mailboxes have partitions.
+    pub has_partitions: bool,
     /// The rounds before the upgrade from protocol 3.
     pub legacy_round_count: u64,
     /// Whether too few servers reply to verify the cells, as with whole rows in a large network.
@@ -56,7 +56,7 @@ impl ModelNetwork {
             rows_per_round,
             retention_rounds,
             sender_count: parameters.client_capacity as u32,
-            partition_count: derive_partition_count(parameters.client_capacity, scheme.threshold),
+            has_partitions: has_partitions(parameters.client_capacity, scheme.threshold),
             legacy_round_count: 0,
             has_canaries: scheme.get_max_width() == FetchWidth::Whole,
         }
@@ -75,7 +75,8 @@ impl ModelNetwork {
 
     /// Returns the partition that has the cells of `row`. Those of protocol 3 are in the first.
     pub fn get_partition_index(&self, row: u64) -> u8 {
-        get_partition_index((row / self.rows_per_round).saturating_sub(self.legacy_round_count), self.partition_count)
+        let commit_count = (row / self.rows_per_round).saturating_sub(self.legacy_round_count);
+        if self.has_partitions { get_partition_index(commit_count) } else { 0 }
     }
 
     /// Returns the public part of the mailbox reply to a fetch of `round`.

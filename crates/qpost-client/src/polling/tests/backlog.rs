@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use qpost_field::{Elements, Fp};
 use qpost_protocol::codec::{decode, encode};
-use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, MAX_DECODED_CELLS, add_cells};
+use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, MAX_DECODED_CELLS, PartitionId, add_cells};
 use qpost_protocol::parameters::COLUMN_COUNT;
 use qpost_protocol::position::Position;
 use qpost_protocol::row_writers::RowWriters;
@@ -32,7 +32,7 @@ fn create_reading(
     add_cells(&mut sums, positions.map(create_term));
     let table =
         TableExtent { line_count: rows.end, first_mailbox_line: rows.start, sender_count: 12, ..Default::default() };
-    Some(MailboxReading { sums, partition: None, round: rows.end, rows, table })
+    Some(MailboxReading { sums, round: rows.end, rows, table })
 }
 
 /// Returns an online client of each protocol. [`Model::upgrade_network`] makes both use the current one.
@@ -250,27 +250,57 @@ fn overflow_long_before_the_ordinary_window_is_read() {
     assert_eq!(model.backlog.get_health(), MailboxHealth::Ok);
 }
 
+/// Applies the total of `rows`, which are full of cells, and the partition `id`, which has those of `partition_rows`.
+fn apply_replies(
+    backlog: &mut Backlog,
+    [rows, partition_rows]: [std::ops::Range<u64>; 2],
+    id: PartitionId,
+    is_early: bool,
+) {
+    let [total, partition] = [rows.clone(), partition_rows].map(|cell_rows| {
+        create_reading((12 * cell_rows.start..12 * cell_rows.end).map(Position::from_linear_index), rows.clone())
+            .unwrap()
+    });
+    if is_early {
+        assert!(!backlog.apply_partition(ClientId(0), id, partition.clone()));
+    }
+    backlog.apply_reading(ClientId(0), Some(total));
+    if !is_early {
+        backlog.apply_partition(ClientId(0), id, partition);
+    }
+}
+
 #[test]
-fn partition_resolves_an_overflow_after_a_merge_of_the_partitions_a_reset_or_a_rollback() {
-    let create_range_reading = |cell_rows: std::ops::Range<u64>, rows| {
-        create_reading((12 * cell_rows.start..12 * cell_rows.end).map(Position::from_linear_index), rows).unwrap()
-    };
-    let create_partition_reading = |rows: std::ops::Range<u64>, partition_rows| MailboxReading {
-        partition: Some((1, create_range_reading(partition_rows, 0..0).sums)),
-        ..create_range_reading(rows.clone(), rows)
-    };
-    for event in ["merge", "reset", "rollback"] {
-        let mut backlog = Backlog::default();
-        backlog.apply_reading(ClientId(0), Some(create_partition_reading(0..25, 0..25)));
+fn partition_resolves_an_overflow_after_its_restart_a_reset_or_a_rollback_in_any_order_of_the_replies() {
+    for (event, is_early) in
+        ["restart", "reset", "rollback"].into_iter().flat_map(|event| [(event, false), (event, true)])
+    {
+        let (mut backlog, mut id) = (Backlog::default(), PartitionId { index: 1, first_stage: 0 });
+        apply_replies(&mut backlog, [0..25, 0..25], id, is_early);
         match event {
-            "merge" => _ = backlog.apply_reading(ClientId(0), Some(create_range_reading(0..25, 0..25))),
+            "restart" => id.first_stage = 8,
             "rollback" => backlog.truncate_rows(10),
             _ => {}
         }
         // The partition's difference to its first reading would have too many terms.
         let first_row = if event == "reset" { 25 } else { 0 };
-        backlog.apply_reading(ClientId(0), Some(create_partition_reading(first_row..75, 35..75)));
-        assert_eq!((backlog.has_gaps(), backlog.cells.len()), (false, 900), "event is {event}");
+        apply_replies(&mut backlog, [first_row..75, 35..75], id, is_early);
+        assert_eq!((backlog.has_gaps(), backlog.cells.len()), (false, 900), "event is {event}, is_early is {is_early}");
+    }
+}
+
+#[test]
+fn previous_reading_of_a_partition_outlasts_replies_without_one_and_that_of_a_stored_snapshot_counts() {
+    for is_stored_by_v5 in [false, true] {
+        let (mut backlog, id) = (Backlog::default(), PartitionId { index: 1, first_stage: 0 });
+        apply_replies(&mut backlog, [0..40, 0..40], id, false);
+        if is_stored_by_v5 {
+            backlog.snapshots.get_mut(&ClientId(0)).unwrap().sums.0.truncate(3 * MAILBOX_ELEMENTS);
+        }
+        backlog.apply_reading(ClientId(0), create_reading((0..480).map(Position::from_linear_index), 0..40));
+        // The partition omits the cells of the last 20 rows, and has too many to decode from zero.
+        apply_replies(&mut backlog, [0..100, 0..80], id, false);
+        assert_eq!((backlog.has_gaps(), backlog.cells.len()), (false, 1200), "is_stored_by_v5 is {is_stored_by_v5}");
     }
 }
 
@@ -330,8 +360,7 @@ fn range_of_expired_cells_has_the_true_number_throughout_an_overflow() {
     let positions = (0..600).map(|index| Position::from_linear_index(360 + index));
     let sums = legacy::compute_power_sums(&Vec::from_iter(positions.clone().map(legacy::encode_position)));
     let table = TableExtent { legacy_row_count: 100, ..TableExtent::default() };
-    let legacy_reading =
-        Some(MailboxReading { sums: legacy::convert_sums(&sums), partition: None, rows: 0..100, table, round: 100 });
+    let legacy_reading = Some(MailboxReading { sums: legacy::convert_sums(&sums), rows: 0..100, table, round: 100 });
     for (reading, final_counts) in
         [(legacy_reading, [600, 600]), (create_reading(positions.clone(), 0..100), [513, 1200])]
     {

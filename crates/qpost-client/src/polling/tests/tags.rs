@@ -73,7 +73,7 @@ fn none_of_3500_cells_of_strangers_expires_after_3_days_among_50000_clients() {
 #[test]
 #[should_panic(expected = "L14")]
 fn none_of_700_cells_of_strangers_expires_after_3_days_among_50000_clients_without_partitions() {
-    assert_no_expiry(ModelNetwork { partition_count: 1, ..create_large_network() }, 3 * DAY_ROUNDS, 700, 0.0);
+    assert_no_expiry(ModelNetwork { has_partitions: false, ..create_large_network() }, 3 * DAY_ROUNDS, 700, 0.0);
 }
 
 #[test]

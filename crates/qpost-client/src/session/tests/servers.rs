@@ -429,9 +429,9 @@ impl Servers {
                 }
                 return;
             }
-            Request::GetMailboxRemainder { round, commit_round } => {
+            Request::GetMailboxRemainder { round, reply_id } => {
                 let values = self.mailbox_remainders.remove(&(SubmissionId { round, client }, server)).unwrap();
-                Response::MailboxRemainder { round, commit_round, values }
+                Response::MailboxRemainder { round, reply_id, values }
             }
             Request::GetEpoch { .. } => {
                 let round = self.statement_round.unwrap_or(self.get_parameters().get_round_at(unix_millis));

@@ -15,6 +15,7 @@ mod incarnations;
 mod joins;
 mod orders;
 mod outages;
+pub mod partitions;
 mod properties;
 mod reencoding;
 mod retention;
@@ -267,6 +268,7 @@ impl LedgerState {
             has_spare_servers: false,
             result,
             cell_ids: Vec::new(),
+            partition_turn: None,
         };
         Block { round: round + 1, action: Some(action), transactions: Vec::new() }
     }

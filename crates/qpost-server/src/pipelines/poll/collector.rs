@@ -14,10 +14,11 @@ use super::pending_reply::{Contribution, PendingReply, RelayedFetch};
 use super::replies::{ReplyKind, ReplyShares, ShareRequest};
 
 /// The kinds of reply that a gateway takes from one server for one round: polls under each set of pads, and two versions
-/// of the mailboxes, each with all sums and with the short set.
-const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2 * 2;
-/// The replies to one fetch that one server can start: polls under each set of pads, and two versions of its mailbox.
-const MAX_STARTED_REPLIES: usize = PadSet::ALL.len() + 2;
+/// of the mailboxes, each with all sums, with the short set, and with a partition.
+const MAX_KINDS_PER_SERVER: usize = PadSet::ALL.len() + 2 * 3;
+/// The replies to one fetch that one server can start: polls under each set of pads, and two versions of its mailbox and of a
+/// partition.
+const MAX_STARTED_REPLIES: usize = PadSet::ALL.len() + 2 * 2;
 
 /// The first contribution of each sender. Only requests cause further ones.
 type HeldContributions = BTreeMap<ServerId, Contribution<Vec<Fp>>>;
@@ -168,7 +169,7 @@ mod tests {
     use qpost_protocol::SubmissionId;
     use qpost_protocol::confirmation::Outcome;
     use qpost_protocol::keys::{LinkKey, Secret};
-    use qpost_protocol::mailbox::SumSet;
+    use qpost_protocol::mailbox::{PartitionId, SumSet};
     use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchUpload, FetchWidth};
     use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PollFormat, PollOutcome, pad_poll_share};
     use qpost_protocol::wire::Response;
@@ -399,25 +400,24 @@ mod tests {
     }
 
     #[test]
-    fn server_that_varies_versions_adds_four_pending_replies_per_client() {
+    fn server_that_varies_versions_adds_six_pending_replies_per_client() {
         let (mut relayed, _receiver) = create_round();
         for index in 0..100 {
             let message = create_mailbox_message(index % 10, SumSet::All);
             relayed.add_shares(ServerId(0), &message, &ServerSet::default(), STRAGGLER_TIMEOUT);
         }
-        assert_eq!(relayed.pending.len(), 4);
+        assert_eq!(relayed.pending.len(), 6);
     }
 
     /// A late commit makes the servers send the previous mailboxes, then the new ones, and then the polls.
     #[tokio::test(start_paused = true)]
-    async fn polls_are_answered_after_two_versions_of_both_sets_of_sums() {
+    async fn polls_are_answered_after_two_versions_of_each_set_of_sums() {
         let ((mut relayed, mut receiver), servers) = (create_round(), ServerSet::from_iter((0..10).map(ServerId)));
-        let mailboxes = [(1, SumSet::All), (1, SumSet::Short), (2, SumSet::All), (2, SumSet::Short)];
+        let sum_sets = [SumSet::All, SumSet::Short, SumSet::Partition(PartitionId { index: 1, first_stage: 0 })];
+        let mailboxes = [1, 2].map(|version| sum_sets.map(|sum_set| create_mailbox_message(version, sum_set)));
         let kind = ReplyKind::Polls(PollFormat::from_threshold(2));
         let polls = ReplyShares { unanswered: vec![ClientId(0)], ..ReplyShares::new(1, kind) };
-        for message in
-            mailboxes.map(|(version, sum_set)| create_mailbox_message(version, sum_set)).iter().chain([&polls])
-        {
+        for message in mailboxes.iter().flatten().chain([&polls]) {
             servers.iter().for_each(|server| relayed.add_shares(server, message, &servers, STRAGGLER_TIMEOUT));
         }
         assert!(matches!(*receiver.try_recv().unwrap(), Response::Polls { .. }));

@@ -2,24 +2,34 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::{Fuse, FutureExt};
+use qpost_mpc::MailboxShares;
 use qpost_protocol::Round;
+use qpost_protocol::mailbox::{SumSet, get_partition_index};
 use qpost_protocol::reply::MailboxFormat;
 use qpost_protocol::schedule::{MAILBOX_FALLBACK_TIME, MAILBOX_REPEAT_TIME};
 use tokio::sync::watch;
 
 use super::Polls;
-use super::fetches::{OpenedFetch, OpenedFetches, run_forwarding};
+use super::fetches::{OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
 use super::scans::run_long_scans;
 use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
-/// With `is_reduced`, it answers only the fetches that ask for all sums: the first of a session, and one in four of the others.
-fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes, is_reduced: bool) {
-    polls.context.report_phase(opened.round, Phase::Mailbox);
-    let layout = mailboxes.shares.get_layout();
+/// Sends the `sum_set` of `shares`, which are the total or a partition of `mailboxes`, for the fetches that `is_answered` selects
+/// by whether they ask for all sums.
+fn send_sums(
+    polls: &Polls,
+    opened: &OpenedFetches,
+    mailboxes: &CommittedMailboxes,
+    (shares, sum_set): (&MailboxShares, SumSet),
+    is_answered: impl Fn(bool) -> bool,
+) {
+    let layout = shares.get_layout();
     let CommittedMailboxes { round: commit_round, version, first_row, first_retained_row, .. } = *mailboxes;
     let format = MailboxFormat {
         version,
@@ -29,23 +39,35 @@ fn send_mailboxes(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMa
         confirmation: Default::default(),
         degree: layout.degree,
         lanes: layout.lanes,
-        sum_set: layout.sum_set,
+        sum_set,
         table: mailboxes.table,
         directory_length: mailboxes.directory_length,
         revoked_count: mailboxes.revoked_count,
         lineage: mailboxes.lineage,
     };
-    let choose_set = |has_all_sums| layout.sum_set.choose_reply_set(has_all_sums, opened.round);
-    let get_sum_set = |fetch: &OpenedFetch| choose_set(fetch.share.context.header.has_all_sums);
+    let fetches = opened.fetches.iter().filter(|(_, fetch)| is_answered(fetch.share.context.header.has_all_sums));
+    let shares = fetches.map(|(&client, _)| {
+        (client, (mailboxes.confirmations.build_confirmation(client), shares.compute_reply_share(client, sum_set)))
+    });
+    let shares = opened.attach_fetches(shares).into_iter().flatten();
+    let shares = shares.map(|(fetch, (confirmation, share))| (fetch, Some(confirmation), Some(share)));
+    send_reply_shares(polls, opened.round, ReplyKind::Mailbox(format), None, shares);
+}
+
+/// With `is_reduced`, it answers only the fetches that ask for all sums: the first of a session, and one in four of the others.
+fn send_totals(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes, is_reduced: bool) {
+    polls.context.report_phase(opened.round, Phase::Mailbox);
+    let choose_set = |has_all_sums| mailboxes.shares.get_layout().sum_set.choose_reply_set(has_all_sums);
     for sum_set in BTreeSet::from([false, true].map(choose_set)) {
-        let fetches = opened.fetches.iter().filter(|(_, fetch)| !is_reduced || fetch.share.context.header.has_all_sums);
-        let shares = fetches.filter(|(_, fetch)| get_sum_set(fetch) == sum_set).map(|(&client, _)| {
-            let share = mailboxes.shares.compute_reply_share(client, sum_set);
-            (client, (mailboxes.confirmations.build_confirmation(client), share))
-        });
-        let shares = opened.attach_fetches(shares).into_iter().flatten();
-        let shares = shares.map(|(fetch, (confirmation, share))| (fetch, Some(confirmation), Some(share)));
-        send_reply_shares(polls, opened.round, ReplyKind::Mailbox(MailboxFormat { sum_set, ..format }), None, shares);
+        let is_answered = |has_all_sums| (has_all_sums || !is_reduced) && choose_set(has_all_sums) == sum_set;
+        send_sums(polls, opened, mailboxes, (&mailboxes.shares, sum_set), is_answered);
+    }
+}
+
+/// Sends the partition whose turn the round has, for each fetch that asks for all sums. Its format gives it pads of its own.
+async fn send_partition(polls: &Polls, opened: Arc<OpenedFetches>, mailboxes: Arc<CommittedMailboxes>) {
+    if let Some((id, shares)) = mailboxes.load_partition(get_partition_index(opened.round)).await {
+        send_sums(polls, &opened, &mailboxes, (&shares, SumSet::Partition(id)), |has_all_sums| has_all_sums);
     }
 }
 
@@ -71,6 +93,8 @@ async fn answer_mailbox_reads(
     mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
 ) -> Infallible {
     let mut last_sent: Option<(Round, u64)> = None;
+    // A slow disk must not delay the next total.
+    let mut partition_reply = pin!(Fuse::terminated());
     loop {
         let available = fetches.borrow_and_update().clone().zip(mailboxes.borrow_and_update().clone());
         let unsent = available.filter(|(opened, committed)| last_sent != Some((opened.round, committed.version)));
@@ -83,12 +107,16 @@ async fn answer_mailbox_reads(
             }
             // Most clients have a repeated version, and it would take a full link from the polls.
             let is_reduced = is_repeat && polls.scan_capacity.lock().has_full_link(opened.round);
-            send_mailboxes(polls, &opened, &committed, is_reduced);
-            Some((opened.round, committed.version))
+            send_totals(polls, &opened, &committed, is_reduced);
+            Some((opened, committed))
         };
         tokio::select! {
             biased;
-            Some(sent) = send_when_due => last_sent = Some(sent),
+            Some((opened, committed)) = send_when_due => {
+                last_sent = Some((opened.round, committed.version));
+                partition_reply.set(send_partition(polls, opened, committed).fuse());
+            }
+            () = &mut partition_reply => {}
             Ok(()) = mailboxes.changed() => {}
             Ok(()) = fetches.changed() => {}
             // The senders are dropped only while the server stops.

@@ -14,10 +14,11 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, FetchWidth, PriorityLimit};
 use qpost_protocol::reply::{
-    ChecksumSeed, Checksums, MailboxReply, PaddedShares, PollFormat, PollOutcome, PollReply, RowAvailability,
+    ChecksumSeed, Checksums, MailboxReply, MailboxReplyId, PaddedShares, PollFormat, PollOutcome, PollReply,
+    RowAvailability,
 };
 use qpost_protocol::wire::Response;
-use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ServerId, ServerSet, SubmissionId};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -47,8 +48,8 @@ pub struct RelayedFetch {
     sent_polls: Mutex<SentPolls>,
     /// The finished replies that lack their confirmation.
     unsent_mailboxes: Mutex<Vec<MailboxReply>>,
-    /// The remainder of each sent mailbox reply, by its commit round.
-    mailbox_remainders: Mutex<BTreeMap<Round, Elements>>,
+    /// The remainder of each sent mailbox reply.
+    mailbox_remainders: Mutex<BTreeMap<MailboxReplyId, Elements>>,
     /// The second part of the reply until it is sent, and whether it is due.
     second_part: Mutex<(Option<Elements>, bool)>,
 }
@@ -125,10 +126,10 @@ impl RelayedFetch {
         upload.is_some_and(|upload| self.completed_upload.set(upload).is_ok())
     }
 
-    /// Answers the first request for the remainder of the mailbox reply of `commit_round`.
-    pub fn take_mailbox_remainder(&self, commit_round: Round) -> Option<Response> {
-        let values = self.mailbox_remainders.lock().remove(&commit_round)?;
-        Some(Response::MailboxRemainder { round: self.id.round, commit_round, values })
+    /// Answers the first request for the remainder of the mailbox reply with `reply_id`.
+    pub fn take_mailbox_remainder(&self, reply_id: MailboxReplyId) -> Option<Response> {
+        let values = self.mailbox_remainders.lock().remove(&reply_id)?;
+        Some(Response::MailboxRemainder { round: self.id.round, reply_id, values })
     }
 
     /// Sends `response`, unless it is a reply to the polls that is no better than an earlier one.
@@ -157,7 +158,7 @@ impl RelayedFetch {
             match confirmations.find_confirmation(&reply.format, self.id.client) {
                 Some(confirmation) => {
                     reply.format.confirmation = confirmation;
-                    let remainder = reply.remainder.take().map(|values| (reply.format.commit_round, values));
+                    let remainder = reply.remainder.take().map(|values| (reply.format.get_reply_id(), values));
                     self.mailbox_remainders.lock().extend(remainder);
                     self.send_response(Response::Mailbox { round: self.id.round, reply });
                 }

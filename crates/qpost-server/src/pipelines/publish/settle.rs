@@ -6,6 +6,7 @@ use std::sync::Arc;
 use qpost_dropbox::RepairView;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::lineage::Lineage;
+use qpost_protocol::mailbox::PartitionId;
 use qpost_protocol::table::TableExtent;
 use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
@@ -15,7 +16,8 @@ use super::Publisher;
 use super::reencoding::settle_codes;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
-use crate::ledger::{Confirmations, LedgerState};
+use crate::ledger::{Confirmations, LedgerState, Partitions};
+use crate::pipelines::ResultStore;
 use crate::transport::TrafficSample;
 use crate::{ServerError, ServerEvent};
 
@@ -37,7 +39,18 @@ pub struct CommittedMailboxes {
     pub revoked_count: u32,
     pub lineage: Lineage,
     pub table: TableExtent,
+    /// The total.
     pub shares: MailboxShares,
+    partitions: Partitions,
+    results: Arc<ResultStore>,
+}
+
+impl CommittedMailboxes {
+    /// Reads this server's shares of the partition with `index`, unless it is zero or a later commit has changed it.
+    pub async fn load_partition(&self, index: u8) -> Option<(PartitionId, MailboxShares)> {
+        let partition = self.partitions.get(usize::from(index))?.as_ref()?;
+        Some((partition.id, self.results.load_partition(partition).await?))
+    }
 }
 
 fn report_commit(publisher: &Publisher, state: &LedgerState) {
@@ -66,6 +79,7 @@ fn report_commit(publisher: &Publisher, state: &LedgerState) {
 async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
     let (dropbox, first_retained_row) = (publisher.dropbox.clone(), state.rows.start);
     publisher.context.environment.run_blocking(move || dropbox.remove_rows_before(first_retained_row)).await?;
+    publisher.results.migrate_partitions(state).await?;
     let (Some(committed), Some(shares)) = (&state.committed, publisher.results.load_mailboxes(state).await) else {
         return Ok(None);
     };
@@ -80,6 +94,8 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
         lineage: state.get_lineage(),
         table: state.lines.get_extent(state.commits.first_retained_row, state.restarts.mailbox_first_row),
         shares,
+        partitions: state.list_partitions(),
+        results: publisher.results.clone(),
     }))
 }
 

@@ -97,8 +97,6 @@ pub async fn run_shuffle(
     let submissions = &remove_duplicates(submissions.clone());
     let mut destination = mailboxes.build_destination(attempt, participants, &mut held_mailboxes)?;
     #[cfg(feature = "lab")]
-    rounds.context.observer.intercept_partition_count(&mut destination.partition_count);
-    #[cfg(feature = "lab")]
     rounds
         .context
         .observer
@@ -136,5 +134,12 @@ pub async fn run_shuffle(
     check_participants(attempt, participants).map_err(|reason| manifest.describe_refusal(reason))?;
     let (accepted, rejected) = classify_submissions(submissions, &rejections.invalid, &rejections.unproven);
     let cell_ids = list_cell_ids(submissions, &rejections);
-    build_result(attempt, &manifest, (round, accepted, rejected), cell_ids, serial, output)
+    build_result(
+        attempt,
+        &manifest,
+        (round, accepted, rejected),
+        cell_ids,
+        serial,
+        (output, mailboxes.partition.has_few_holders),
+    )
 }

@@ -4,18 +4,24 @@ use qpost_consensus::MAX_BLOCK_BYTES;
 use qpost_field::Fp;
 use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::{encode, hash_value};
-use qpost_protocol::parameters::{derive_partition_count, get_dealer_quorum};
+use qpost_protocol::parameters::get_dealer_quorum;
 use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
 use crate::attempt::{Attempt, AttemptError, Manifest};
-use crate::ledger::{Action, LedgerState, RoundResult};
+use crate::ledger::{Action, LedgerState, PartitionTurn, RoundResult};
 use crate::pipelines::lanes::has_recent_failures;
 
 /// Leaves an eighth of a block to transactions.
 const MAX_ACTION_BYTES: usize = MAX_BLOCK_BYTES - MAX_BLOCK_BYTES / 8;
 
-/// The action of a finished attempt, and this server's shares unless it was too late to receive them.
-pub type AttemptResult = (Action, Option<RoundShares>);
+/// What a finished attempt leaves on this server.
+pub struct AttemptResult {
+    pub action: Action,
+    /// `None` if it was too late to receive them.
+    pub shares: Option<RoundShares>,
+    /// Those of the partition that the action changes, if it holds them.
+    pub partition_shares: Option<MailboxShares>,
+}
 
 /// Fails unless `holders` can reshare `shares`, which have `degree`.
 pub fn check_holders(
@@ -35,7 +41,7 @@ pub fn build_destination(
     shares: Option<MailboxShares>,
 ) -> Result<Destination, AttemptError> {
     let state = attempt.state;
-    let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout);
+    let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout.get_total_layout());
     layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
     let mailboxes = layout.map(|layout| PreviousMailboxes { layout, holders, shares });
     Ok(Destination { mailboxes, ..build_empty_destination(attempt) })
@@ -49,22 +55,23 @@ pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
         mailboxes: None,
         keeps_mailboxes: false,
         client_capacity,
-        partition_count: derive_partition_count(client_capacity, state.threshold),
+        partition: None,
         first_row: state.rows.end,
         first_line: state.lines.get_lines().end,
         spare_holder_count: if attempt.id.index > 0 || has_recent_failures(attempt) { state.threshold } else { 0 },
     }
 }
 
-/// `cell_ids` is parallel to `accepted`, or empty.
+/// `cell_ids` is parallel to `accepted`, or empty. `has_few_holders` is that of the [`PartitionTurn`].
 pub fn build_result<Inputs>(
     attempt: &Attempt<'_>,
     manifest: &Manifest<Inputs>,
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
     mut cell_ids: Vec<Fp>,
     preparation_serial: u64,
-    RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, shares, transcript }: RoundOutput,
+    (output, has_few_holders): (RoundOutput, bool),
 ) -> Result<AttemptResult, AttemptError> {
+    let RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, transcript, .. } = output;
     let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
     let result = RoundResult {
         round,
@@ -89,9 +96,10 @@ pub fn build_result<Inputs>(
         has_spare_servers: attempt.find_wide_lanes(manifest).is_some(),
         result,
         cell_ids,
+        partition_turn: output.partition_update.map(|update| PartitionTurn { update, has_few_holders }),
     };
     match attempt.get_agreed_state().find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {
         Some(quorum) => Err(AttemptError::TooFewHolders { shares: "results", holder_count: holders.len(), quorum }),
-        None => Ok((action, shares)),
+        None => Ok(AttemptResult { action, shares: output.shares, partition_shares: output.partition_shares }),
     }
 }

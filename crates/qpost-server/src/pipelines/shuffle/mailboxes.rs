@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Rounds;
 use super::destination::{build_destination, build_empty_destination};
+use super::partition::PartitionPlan;
 use super::recovery::{Recovery, RecoveryReport, load_tagged_shares};
 use crate::attempt::{Attempt, AttemptError, AttemptSession};
 use crate::ledger::LedgerState;
@@ -15,6 +16,8 @@ use crate::ledger::LedgerState;
 /// This server's shares of the latest commit.
 pub struct HeldMailboxes {
     total: Option<MailboxShares>,
+    /// The partition to which the next commit delivers.
+    partition: Option<MailboxShares>,
     tagged_shares: Option<RoundShares>,
 }
 
@@ -22,18 +25,24 @@ pub struct HeldMailboxes {
 #[derive(Serialize, Deserialize)]
 pub struct MailboxReport {
     has_total: bool,
+    has_partition: bool,
     recovery: RecoveryReport,
 }
 
 impl HeldMailboxes {
     pub async fn load_shares(rounds: &Rounds, state: &LedgerState) -> Self {
         let total = rounds.results.load_mailboxes(state).await;
-        Self { total, tagged_shares: load_tagged_shares(rounds, state).await }
+        let partition = rounds.results.load_next_partition(state).await;
+        Self { total, partition, tagged_shares: load_tagged_shares(rounds, state).await }
     }
 
     pub fn build_report(&self, rounds: &Rounds, state: &LedgerState) -> MailboxReport {
         let (has_tags, has_rows) = (self.tagged_shares.is_some(), rounds.publisher.has_rows(state));
-        MailboxReport { has_total: self.total.is_some(), recovery: RecoveryReport { has_tags, has_rows } }
+        MailboxReport {
+            has_total: self.total.is_some(),
+            has_partition: self.partition.is_some(),
+            recovery: RecoveryReport { has_tags, has_rows },
+        }
     }
 }
 
@@ -42,6 +51,7 @@ impl HeldMailboxes {
 pub struct MailboxPlan {
     holders: ServerSet,
     recovery: Option<Recovery>,
+    pub partition: PartitionPlan,
 }
 
 /// Returns the servers without a report that have announced their shares of the latest commit. The leader does not wait for
@@ -58,7 +68,11 @@ impl MailboxPlan {
         let recovery_reports = reports.iter().map(|(&id, report)| (id, report.recovery)).collect();
         let recovery = Recovery::from_reports(attempt.state, &holders, &recovery_reports);
         let holders = holders.union(&list_announced_holders(attempt, &reports.keys().copied().collect()));
-        Self { holders, recovery }
+        let partition_holders = reports.iter().filter(|(_, report)| report.has_partition).map(|(&id, _)| id).collect();
+        let has_spare_capacity = recovery.is_none() && !attempt.context.mesh.is_overloaded();
+        let partition =
+            PartitionPlan::from_holders(attempt.state, partition_holders, reports.len(), has_spare_capacity);
+        Self { holders, recovery, partition }
     }
 
     /// Moves the `held` mailboxes to the destination of `attempt`, unless [`Self::recover_commit`] supplies them.
@@ -68,10 +82,12 @@ impl MailboxPlan {
         participants: &ServerSet,
         held: &mut HeldMailboxes,
     ) -> Result<Destination, AttemptError> {
-        match self.recovery.as_ref().filter(|recovery| recovery.has_mailboxes) {
-            Some(_) => Ok(build_empty_destination(attempt)),
-            None => build_destination(attempt, self.holders.intersection(participants), held.total.take()),
-        }
+        let destination = match self.recovery.as_ref().filter(|recovery| recovery.has_mailboxes) {
+            Some(_) => build_empty_destination(attempt),
+            None => build_destination(attempt, self.holders.intersection(participants), held.total.take())?,
+        };
+        let partition = self.partition.build_partition(attempt, participants, held.partition.take());
+        Ok(Destination { partition, ..destination })
     }
 
     /// Runs the [recovery](Recovery::recover_commit), if the plan has one.

@@ -4,6 +4,7 @@ mod cells;
 mod destination;
 mod mailboxes;
 mod manifest;
+mod partition;
 mod recovery;
 mod released;
 
@@ -44,21 +45,26 @@ fn estimate_submission_count(entry: &Entry, state: &LedgerState, round: Round) -
 async fn announce_result(
     rounds: &Rounds,
     attempt: &Attempt<'_>,
-    (action, shares): AttemptResult,
+    AttemptResult { action, shares, partition_shares }: AttemptResult,
 ) -> Result<(), ServerError> {
     rounds.context.ledger.add_own_action(action.clone());
     let Some(shares) = shares else { return Ok(()) };
     rounds.context.report_phase(attempt.id.round, Phase::Seal);
     rounds.results.save_shares(&action, shares).await?;
     rounds.publisher.wake_row_sender();
-    if timeout(attempt.extend_timeout(attempt.timeouts.step), wait_for_rows(&rounds.publisher, attempt.state))
-        .await
-        .is_ok()
-    {
-        rounds.context.report_phase(attempt.id.round, Phase::Commit);
-        rounds.context.announce_action(action);
-    }
-    Ok(())
+    let announcement = async {
+        let step_timeout = attempt.extend_timeout(attempt.timeouts.step);
+        if timeout(step_timeout, wait_for_rows(&rounds.publisher, attempt.state)).await.is_ok() {
+            rounds.context.report_phase(attempt.id.round, Phase::Commit);
+            rounds.context.announce_action(action.clone());
+        }
+    };
+    // No quorum covers the partition, so the announcement does not wait for it.
+    let save_partition = async {
+        let Some(shares) = partition_shares else { return Ok(()) };
+        rounds.results.save_partition(&action, shares).await
+    };
+    futures::future::join(announcement, save_partition).await.1
 }
 
 /// Takes part in one attempt. `Ok` means that the ledger has moved to the next stage.

@@ -44,6 +44,6 @@ pub async fn run_completion(
         (seal.round, seal.accepted.clone(), SubmissionSet::default()),
         Vec::new(),
         0,
-        output,
+        (output, false),
     )
 }
