@@ -17,7 +17,7 @@ use qpost_lab::process::{RunOptions, run_child, run_processes};
 use qpost_lab::reading_model::{ReadingOptions, model_reading};
 use qpost_lab::record::{ExternalFault, Record};
 use qpost_lab::recovery::{RecoveryOptions, simulate_recovery_seeds};
-use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, RoundTable, draw_cost_plot};
+use qpost_lab::report::{Axis, Growth, MIN_SOAK_ROUNDS, Report, RoundTable, draw_cost_plot, write_time_table};
 use qpost_lab::simulate::{SimulationOptions, build_workload, simulate_seeds};
 use qpost_lab::view::{ViewOptions, run_view_test};
 use qpost_lab::workload::{GeneratorOptions, Scenario, Workload, generate_scenario, generate_workload};
@@ -99,6 +99,9 @@ enum Command {
         /// The report file to write
         #[arg(long)]
         report: PathBuf,
+        /// Write where the time went, as Markdown
+        #[arg(long, value_name = "FILE")]
+        time_table: Option<PathBuf>,
     },
     /// Print one line per round, with medians and maxima, from any records of one run, which need not have ended
     Summarize {
@@ -108,6 +111,12 @@ enum Command {
         /// Add each leader's waits of a second or more
         #[arg(long)]
         waits: bool,
+        /// Also write where the time went, as Markdown
+        #[arg(long, value_name = "FILE")]
+        time_table: Option<PathBuf>,
+        /// The range A..B without B of the rounds that the time table's medians cover [default: the workload's]
+        #[arg(long, value_parser = parse_range, requires = "time_table")]
+        measured_rounds: Option<Range<u64>>,
     },
     /// Check a history against the promises
     Check {
@@ -130,9 +139,12 @@ enum Command {
         /// Write the nodes' logs of a single seed to standard error, with a filter such as `debug`
         #[arg(long, value_name = "FILTER")]
         log: Option<String>,
-        /// Write each seed's workload, history, report and table of rounds, or its events and trace, to this directory
+        /// Write each seed's workload, history, report, table of rounds and time table, or its events and trace, to this directory
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
+        /// Write where the time of a single seed went, as Markdown
+        #[arg(long, value_name = "FILE")]
+        time_table: Option<PathBuf>,
     },
     /// Plot the predicted bytes per server, with the figures of measured runs
     Plot {
@@ -221,6 +233,7 @@ fn run_simulations(
     base: Option<&Workload>,
     options: &SimulationOptions,
     output_directory: Option<&Path>,
+    time_table: Option<&Path>,
     is_json: bool,
 ) -> Result<()> {
     build_workload(base, options, seeds.start)?;
@@ -231,6 +244,10 @@ fn run_simulations(
         }
         if let Some((path, record)) = get_path("rounds.txt").zip(record.as_ref().ok()) {
             write_file(&path, |writer| write!(writer, "{:#}", RoundTable::from_records(&[record])))?;
+        }
+        if let Ok(record) = &record {
+            let mut paths = get_path("time-table.md").into_iter().chain(time_table.map(Path::to_owned));
+            paths.try_for_each(|path| write_time_table(&path, &[record], None))?;
         }
         let verdict = record.and_then(|record| match get_path("history.jsonl").zip(get_path("report.json")) {
             Some((history_path, report_path)) => Ok(write_results(&record, None, &history_path, &report_path)?.verdict),
@@ -282,16 +299,20 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             &options,
             is_json,
         ),
-        Command::Merge { records, faults, measured_rounds, history, report } => {
+        Command::Merge { records, faults, measured_rounds, history, report, time_table } => {
             let parts = records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<_>>()?;
             let faults = faults.map(|path| read_file(&path, ExternalFault::parse_bytes)).transpose()?;
             let record = Record::merge_parts(parts, &faults.unwrap_or_default())?;
-            finish_run(write_results(&record, measured_rounds, &history, &report)?, is_json)
+            let report = write_results(&record, measured_rounds.clone(), &history, &report)?;
+            time_table.map_or(Ok(()), |path| write_time_table(&path, &[&record], measured_rounds))?;
+            finish_run(report, is_json)
         }
-        Command::Summarize { records, waits } => {
+        Command::Summarize { records, waits, time_table, measured_rounds } => {
             let records =
                 records.iter().map(|path| read_file(path, Record::parse_bytes)).collect::<Result<Vec<_>>>()?;
-            let (table, mut output) = (RoundTable::from_records(&Vec::from_iter(&records)), io::stdout());
+            let records = Vec::from_iter(&records);
+            time_table.map_or(Ok(()), |path| write_time_table(&path, &records, measured_rounds))?;
+            let (table, mut output) = (RoundTable::from_records(&records), io::stdout());
             Ok(match (is_json, waits) {
                 (true, _) => write_json(&mut output, &table),
                 (false, true) => write!(output, "{table:#}"),
@@ -303,7 +324,12 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
             if is_json { write_json(&mut io::stdout(), &verdict) } else { print_verdict(&verdict) }?;
             verdict.require_success()
         }
-        Command::Simulate { seeds, workload, options, recovery, log, output_directory } => {
+        Command::Simulate { seeds, workload, options, recovery, log, output_directory, time_table } => {
+            if time_table.is_some() {
+                ensure!(seeds.end - seeds.start == 1, "--time-table needs a single seed, but --seeds is {seeds:?}");
+                let is_supported = options.scenario != Some(Scenario::OverlappingRestarts);
+                ensure!(is_supported, "--time-table does not support --scenario overlapping-restarts");
+            }
             if let Some(filter) = log {
                 ensure!(seeds.end - seeds.start == 1, "--log needs a single seed, but --seeds is {seeds:?}");
                 let filter = EnvFilter::try_new(filter).context("--log is not a valid filter")?;
@@ -319,7 +345,7 @@ fn run_command(Arguments { json: is_json, command }: Arguments) -> Result<()> {
                 "--events and --minimize need --scenario overlapping-restarts"
             );
             let base = workload.map(|path| read_file(&path, Workload::parse_bytes)).transpose()?;
-            run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), is_json)
+            run_simulations(seeds, base.as_ref(), &options, output_directory.as_deref(), time_table.as_deref(), is_json)
         }
         Command::Plot { against, reports, output } => {
             let read_report = |path: &PathBuf| read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?));

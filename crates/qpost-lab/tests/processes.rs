@@ -39,8 +39,8 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
     fs::write(directory.join("workload"), WORKLOAD).unwrap();
-    let output =
-        run_lab(directory, "run --workload workload --dir run --round-seconds 2 --history history --report report");
+    let arguments = "run --workload workload --dir run --round-seconds 2 --history history --report report";
+    let output = run_lab(directory, &format!("{arguments} --time-table table"));
     assert!(output.status.success(), "{}", get_error_text(&output));
 
     let report: Value = serde_json::from_slice(&fs::read(directory.join("report")).unwrap()).unwrap();
@@ -52,6 +52,14 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
     assert!(history.contains(r#""type":"server_kill","server":4,"phase":"shuffle""#));
     assert!(run_lab(directory, "merge run/record.jsonl.gz --history merged --report report").status.success());
     assert_eq!(fs::read_to_string(directory.join("merged")).unwrap(), history);
+
+    let table = fs::read_to_string(directory.join("table")).unwrap();
+    assert!(table.contains("| 1 server_kill |") && table.contains("| Until 90% had committed | Fast |"), "{table}");
+    // A run that is killed leaves a prefix of its record.
+    let record = fs::read(directory.join("run/record.jsonl.gz")).unwrap();
+    fs::write(directory.join("prefix"), &record[..record.len() * 3 / 4]).unwrap();
+    assert!(run_lab(directory, "summarize prefix --time-table table").status.success());
+    assert!(fs::read_to_string(directory.join("table")).unwrap().contains("| Until 90% had committed | Fast |"));
 
     assert!(run_lab(directory, "check --history history").status.success());
     let read_line = history.lines().find(|line| line.contains(r#""type":"read""#)).unwrap();
@@ -136,8 +144,11 @@ fn distributed_run_survives_a_restarted_and_a_destroyed_machine() {
     machines.iter_mut().for_each(|(host, machine)| assert!(machine.0.wait().unwrap().success(), "{host}"));
 
     let records = Vec::from_iter(machines.keys().map(|host| format!("{host}.gz"))).join(" ");
-    let output = run_lab(directory, &format!("merge {records} --faults faults --history history --report report"));
+    let arguments = format!("merge {records} --faults faults --history history --report report --time-table table");
+    let output = run_lab(directory, &arguments);
     assert!(output.status.success(), "{}", get_error_text(&output));
+    // The destroyed machine has left no record of its server.
+    assert!(fs::read_to_string(directory.join("table")).unwrap().contains("10 servers on 9 machines"));
     let history = fs::read_to_string(directory.join("history")).unwrap();
     for (kind, expected) in [("read", 6), ("server_kill", 2), ("server_restart", 1), ("server_join", 1)] {
         assert_eq!(history.matches(&format!(r#""type":"{kind}""#)).count(), expected, "{kind}");

@@ -17,5 +17,5 @@ pub use fuzz_target::{fuzz_parser, fuzz_values};
 pub use fuzzing::{
     TrackingAllocator, append_checksum, find_mutation, mutate_bytes, mutate_json, mutate_record, remove_checksum,
 };
-pub use link::ProcessingTime;
+pub use link::{HostLoad, ProcessingTime};
 pub use simulation::{HostId, Options, Simulation, SimulationError};

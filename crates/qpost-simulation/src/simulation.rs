@@ -17,7 +17,7 @@ use qpost_runtime::{Environment, MemoryDisk, Rng};
 use rand::SeedableRng;
 
 use crate::host::{ClockError, Process};
-use crate::link::ProcessingTime;
+use crate::link::{HostLoad, ProcessingTime};
 use crate::network::Network;
 use crate::panics::detect_panic;
 use crate::parallel::run_parallel_step;
@@ -351,6 +351,17 @@ impl Simulation {
         let interface = self.network.get_interface(host);
         interface.egress.lock().uplink.bits_per_second = bits_per_second;
         interface.ingress.lock().downlink.bits_per_second = bits_per_second;
+    }
+
+    /// Returns the use of the host's link and processor so far.
+    pub fn get_host_load(&self, host: HostId) -> HostLoad {
+        let interface = self.network.get_interface(host);
+        let (sent_bytes, ingress) = (interface.egress.lock().uplink.total_bytes, interface.ingress.lock());
+        HostLoad {
+            sent_bytes,
+            received_bytes: ingress.downlink.total_bytes,
+            processing_time: ingress.processor.total_time,
+        }
     }
 
     /// Loses each TCP segment that the host sends from now on with `probability`. Panics unless that is in 0..1.

@@ -95,7 +95,8 @@ pub(crate) fn replay_workload(
         driver.record.timeline.first_round = options.warmup_rounds.unwrap_or(0);
         driver.resume_run(&mut steps)?;
     } else {
-        driver.record.timeline.first_round = driver.wait_for_warmup()?;
+        // The record of a failed warm-up shows why it failed.
+        driver.record.timeline.first_round = driver.wait_for_warmup().inspect_err(|_| _ = driver.open_record())?;
         (0..workload.header.servers).try_for_each(|server| driver.send_fault_plan(server, 0))?;
     }
     driver.open_record()?;

@@ -6,6 +6,7 @@ mod groups;
 pub(crate) mod instrumentation;
 pub(crate) mod organizer;
 pub(crate) mod published;
+mod requests;
 pub(crate) mod server;
 
 use std::sync::Arc;

@@ -10,8 +10,9 @@ use qpost_field::Fp;
 use qpost_mpc::lab::Interceptor;
 use qpost_protocol::code::Code;
 use qpost_protocol::epoch::Epoch;
-use qpost_protocol::poll::FetchShare;
-use qpost_protocol::reply::PollOutcome;
+use qpost_protocol::keys::LinkKey;
+use qpost_protocol::poll::{FetchContext, FetchShare};
+use qpost_protocol::reply::{PollFormat, PollOutcome};
 use qpost_protocol::table::CommitLines;
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
@@ -22,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use super::Sink;
 use super::corruption::corrupt_payload;
 use super::instrumentation::{Instrumentation, Weakness};
-use crate::record::{Commit, Observation, ResponseKind, Timeline, Usage};
+use super::requests::RequestTimer;
+use crate::record::{AttemptWaits, Commit, Observation, ResponseKind, Timeline, Usage};
 use crate::workload::{Corruption, CorruptionMode};
 
 /// The faults that a server process injects into itself. Times are Unix milliseconds.
@@ -48,6 +50,7 @@ pub(crate) struct LabObserver {
     is_newcomer: AtomicBool,
     /// The number of unreported responses, and the time of the last.
     responses: Mutex<BTreeMap<(Round, ResponseKind), (usize, u64)>>,
+    request_timer: Mutex<RequestTimer>,
     /// Also sees everything, and each payload after its corruption.
     recorder: Arc<dyn Observer>,
     weakness: Option<Weakness>,
@@ -71,6 +74,7 @@ impl LabObserver {
             next_sample_round: Mutex::default(),
             is_newcomer: true.into(),
             responses: Mutex::default(),
+            request_timer: Mutex::new(RequestTimer::new(server, genesis_timeline)),
             recorder: Arc::new(()),
             weakness: None,
         }
@@ -135,20 +139,23 @@ impl Observer for LabObserver {
         self.recorder.observe_event(event);
         let server = self.server;
         (self.sink)(match event.clone() {
-            ServerEvent::PhaseStarted { phase, .. } => {
+            ServerEvent::PhaseStarted { round, phase } => {
                 let is_due = |kill: &mut (u64, Phase)| kill.1 == phase && kill.0 <= self.clock.get_unix_millis();
-                if self.plan.lock().kill.take_if(is_due).is_none() {
-                    return;
+                match self.plan.lock().kill.take_if(is_due) {
+                    Some(_) => Observation::KilledAtPhase { server, phase },
+                    None => Observation::PhaseStarted { server, round, phase },
                 }
-                Observation::KilledAtPhase { server, phase }
             }
             ServerEvent::AttemptAborted { round, phase, reason } => {
                 Observation::Aborted { server, round, phase, reason }
             }
-            ServerEvent::AttemptEnded(trace) if trace.leader.is_some_and(|id| usize::from(id.0) == server) => {
-                Observation::AttemptLed(trace)
+            ServerEvent::AttemptEnded(trace) => {
+                let waits = AttemptWaits::from_trace(server, &trace);
+                if trace.leader.is_some_and(|id| usize::from(id.0) == server) {
+                    (self.sink)(Observation::AttemptLed(trace));
+                }
+                Observation::Waited(waits)
             }
-            ServerEvent::AttemptEnded(_) => return,
             ServerEvent::RoundCommitted { round, attempt_count, live_count, threshold, delivered, .. } => {
                 let digest = Commit::compute_digest(&delivered);
                 Observation::Committed(Commit {
@@ -170,6 +177,8 @@ impl Observer for LabObserver {
         for ((round, kind), (count, last_unix_millis)) in responses {
             (self.sink)(Observation::Responded { round, kind, count, last_unix_millis });
         }
+        let reports = self.request_timer.lock().take_reports(status.round);
+        reports.for_each(|times| (self.sink)(Observation::Requests(times)));
         let is_past_middle = status.unix_millis >= self.genesis_timeline.to_unix_millis(status.round as f64 + 0.49);
         let mut next_sample_round = self.next_sample_round.lock();
         let is_process_start = next_sample_round.is_none();
@@ -202,7 +211,8 @@ impl Observer for LabObserver {
 
     fn observe_response(&self, client: ClientId, response: &Response) {
         self.recorder.observe_response(client, response);
-        if let Some(key) = classify_response(response) {
+        if let Some(key @ (round, kind)) = classify_response(response) {
+            self.request_timer.lock().add_response(client, round, kind, self.clock.get_unix_millis());
             let mut responses = self.responses.lock();
             let (count, last_unix_millis) = responses.entry(key).or_default();
             (*count, *last_unix_millis) = (*count + 1, self.clock.get_unix_millis());
@@ -216,6 +226,7 @@ impl Observer for LabObserver {
 
     fn observe_request(&self, client: ClientId, request: &Request) {
         self.recorder.observe_request(client, request);
+        self.request_timer.lock().add_request(client, request, self.clock.get_unix_millis());
     }
 
     fn observe_cell_share(&self, epoch: &Epoch, id: SubmissionId, share: &[Fp]) {
@@ -224,6 +235,10 @@ impl Observer for LabObserver {
 
     fn observe_fetch_share(&self, id: SubmissionId, share: &FetchShare) {
         self.recorder.observe_fetch_share(id, share);
+    }
+
+    fn intercept_poll_share(&self, _key: &LinkKey, context: &FetchContext, _format: PollFormat, _share: &mut [Fp]) {
+        self.request_timer.lock().add_poll_share(context.id.round, self.clock.get_unix_millis());
     }
 
     fn observe_inputs(&self, submissions: &[SubmissionId]) {

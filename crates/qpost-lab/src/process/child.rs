@@ -14,11 +14,12 @@ use parking_lot::Mutex;
 use qpost_admin::{NetworkLayout, listen_for_shutdown};
 use qpost_protocol::admission::Endpoint;
 use qpost_runtime::{Clock, Environment};
-use qpost_server::{ServerOptions, run_server};
+use qpost_server::{ByteCounts, ServerOptions, run_server};
 use serde::{Deserialize, Serialize};
 use tracing::Instrument;
 use tracing_subscriber::EnvFilter;
 
+use super::load::spawn_load_sampler;
 use super::packets::PacketMeter;
 use super::partition::{Dialer, PartitionTable, PartitionedSockets};
 use super::provision::Manifest;
@@ -28,7 +29,7 @@ use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::instrumentation::Instrumentation;
 use crate::node::server::{FaultPlan, LabObserver};
-use crate::record::Observation;
+use crate::record::{LoadRecorder, Observation};
 use crate::workload::Partition;
 
 /// Clients mostly wait for fsync on these threads. The limit keeps thousands of clients from starting one each.
@@ -93,13 +94,9 @@ pub fn run_child(config: &str) -> Result<()> {
             let (genesis_timeline, bootstrap) = (manifest.genesis_timeline, manifest.list_bootstrap(admitted_count));
             let listen_address = is_on_loopback.then(|| manifest.endpoints[server].address.clone());
             let plan = Arc::new(Mutex::new(FaultPlan::default()));
-            let observer = Arc::new(LabObserver::new(
-                server,
-                genesis_timeline,
-                Clock::from_system(),
-                create_sink(directory),
-                plan.clone(),
-            ));
+            let sink = create_sink(directory.clone());
+            let observer =
+                Arc::new(LabObserver::new(server, genesis_timeline, Clock::from_system(), sink.clone(), plan.clone()));
             spawn_command_reader(table, plan, BTreeMap::new());
             let options = ServerOptions {
                 listen_address,
@@ -108,6 +105,13 @@ pub fn run_child(config: &str) -> Result<()> {
                 observer,
                 ..Default::default()
             };
+            let traffic = options.traffic.clone();
+            let count_link_bytes = move || {
+                let (totals, header_bytes) = (traffic.get_totals(), traffic.estimate_header_bytes() / 2);
+                ByteCounts { sent: totals.bytes_sent + header_bytes, received: totals.bytes_received + header_bytes }
+            };
+            let recorder = LoadRecorder::new(server, manifest.get_link());
+            spawn_load_sampler(recorder, genesis_timeline.round_millis, &directory, count_link_bytes, sink);
             let runtime = builder.enable_all().build()?;
             let result =
                 runtime.block_on(async { Ok(run_server(environment, options, listen_for_shutdown()?).await?) });

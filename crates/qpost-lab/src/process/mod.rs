@@ -3,6 +3,7 @@
 mod child;
 mod cluster;
 mod handle;
+mod load;
 mod packets;
 mod partition;
 mod prefill;
@@ -19,7 +20,9 @@ use anyhow::{Context, Result, bail, ensure};
 pub use self::child::run_child;
 use self::cluster::ProcessCluster;
 use crate::driver::{DriverOptions, RecordStorage, replay_workload};
+use crate::json_lines::{read_file, write_file};
 use crate::record::{Hosts, Record, Shard};
+use crate::report::write_time_table;
 use crate::workload::{Action, Workload};
 
 const LOOPBACK_HOST: &str = "127.0.0.1";
@@ -74,6 +77,9 @@ pub struct RunOptions {
     /// The start of the warm-up [default: once the nodes are provisioned]
     #[arg(long)]
     pub start_unix_millis: Option<u64>,
+    /// Write where the time went on this machine's servers, as Markdown, also if the run fails
+    #[arg(long, value_name = "FILE")]
+    pub time_table: Option<PathBuf>,
 }
 
 impl RunOptions {
@@ -143,6 +149,8 @@ impl RunOptions {
 /// No child outlives the call.
 pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOptions) -> Result<Record> {
     options.validate_ranges()?;
+    // An unwritable path must not show only at the end of a long run.
+    options.time_table.as_ref().map_or(Ok(()), |path| write_file(path, |_| Ok(())))?;
     if let Some(event) = workload.events.iter().find(|event| event.action.is_simulation_only()) {
         bail!("only `simulate` can apply the event {}", serde_json::to_string(event)?);
     }
@@ -160,5 +168,18 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
         max_drain_rounds: options.max_drain_rounds,
         show_progress: |line| eprintln!("{line}"),
     };
-    replay_workload(&mut cluster, workload, &driver_options)
+    let result = replay_workload(&mut cluster, workload, &driver_options);
+    drop(cluster);
+    if let Some(path) = options.time_table.as_ref().filter(|_| shard.servers.index.is_some()) {
+        let write_table = |record: &Record| write_time_table(path, &[record], None);
+        let written = match &result {
+            Ok(record) => write_table(record),
+            Err(_) => {
+                read_file(&options.get_record_path(), Record::parse_bytes).and_then(|record| write_table(&record))
+            }
+        };
+        // The record remains, and the caller still has to write the history.
+        written.unwrap_or_else(|error| eprintln!("warning: no --time-table was written: {error:#}"));
+    }
+    result
 }

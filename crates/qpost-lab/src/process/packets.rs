@@ -12,6 +12,7 @@ use crate::record::IpTraffic;
 const HEADER_BYTES: u64 = 52;
 /// The payload of a full packet at an MTU of 1,500.
 const SEGMENT_BYTES: u64 = 1500 - HEADER_BYTES;
+const ROUND_TRIP_SAMPLE_COUNT: usize = 15;
 
 /// The counters of one connection, or their sums.
 #[derive(Clone, Copy, Default)]
@@ -22,6 +23,8 @@ struct TcpCounters {
     received_bytes: u64,
     sent_packets: u64,
     received_packets: u64,
+    /// The shortest round trip so far. Sums have 0.
+    min_round_trip_micros: u64,
 }
 
 impl TcpCounters {
@@ -44,6 +47,7 @@ impl TcpCounters {
             received_bytes: read_u64(128),
             sent_packets: read_u32(136),
             received_packets: read_u32(140),
+            min_round_trip_micros: read_u32(148),
         })
     }
 
@@ -59,8 +63,27 @@ impl TcpCounters {
             received_bytes: self.received_bytes + other.received_bytes,
             sent_packets: self.sent_packets + other.sent_packets,
             received_packets: self.received_packets + other.received_packets,
+            min_round_trip_micros: 0,
         }
     }
+}
+
+/// Iterates over this process's TCP sockets, each with its entry in `/proc`.
+fn iter_sockets() -> impl Iterator<Item = (fs::DirEntry, TcpCounters)> {
+    fs::read_dir("/proc/self/fd").into_iter().flatten().flatten().filter_map(|entry| {
+        let counters = TcpCounters::from_descriptor(entry.file_name().to_str()?.parse().ok()?)?;
+        Some((entry, counters))
+    })
+}
+
+/// Returns the median over some connections of the shortest round trip of each.
+pub(super) fn measure_round_trip_micros() -> Option<u64> {
+    // A socket without a sample reports `u32::MAX`, and a listener 0.
+    let times = iter_sockets().map(|(_, counters)| counters.min_round_trip_micros);
+    let mut times =
+        Vec::from_iter(times.filter(|time| (1..u32::MAX.into()).contains(time)).take(ROUND_TRIP_SAMPLE_COUNT));
+    times.sort_unstable();
+    times.get(times.len() / 2).copied()
 }
 
 /// Sums the counters of every connection that was open at one of its measurements.
@@ -75,11 +98,9 @@ impl PacketMeter {
     /// Returns the traffic since the start of the process, whose sockets have moved `socket_bytes`. The bytes that a
     /// closed connection moved after its last measurement count as full packets, with one acknowledgement for two.
     pub fn measure_traffic(&mut self, socket_bytes: ByteCounts) -> IpTraffic {
-        let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-        let connections = BTreeMap::from_iter(entries.filter_map(|entry| {
-            let counters = TcpCounters::from_descriptor(entry.file_name().to_str()?.parse().ok()?)?;
-            Some((entry.path().metadata().ok()?.ino(), counters))
-        }));
+        let connections =
+            iter_sockets().filter_map(|(entry, counters)| Some((entry.path().metadata().ok()?.ino(), counters)));
+        let connections = BTreeMap::from_iter(connections);
         self.open_connections.retain(|inode, _| !connections.contains_key(inode));
         self.closed_connections =
             self.open_connections.values().fold(self.closed_connections, TcpCounters::add_counters);
@@ -119,6 +140,7 @@ mod tests {
         let traffic = meter.measure_traffic(socket_bytes);
         assert!((200..=410).contains(&traffic.sent_packets), "{traffic:?}");
         assert!(traffic.bytes.sent >= 20_000 + HEADER_BYTES * traffic.sent_packets);
+        assert!(measure_round_trip_micros().is_some_and(|micros| micros > 0));
         drop(streams);
         assert_eq!(meter.measure_traffic(socket_bytes), traffic);
     }

@@ -13,9 +13,11 @@ use qpost_protocol::code::Code;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::Parameters;
 use qpost_runtime::{DirectoryDisk, Disk, Environment, MemoryDisk};
+use qpost_server::get_pacing_rate;
 use serde::{Deserialize, Serialize};
 
 use super::{RunOptions, prefill};
+use crate::fleet::ServerLink;
 use crate::json_lines::read_file;
 use crate::record::{Shard, Timeline};
 use crate::workload::Workload;
@@ -40,6 +42,16 @@ pub(super) struct Manifest {
 impl Manifest {
     pub fn read_manifest(root: &Path) -> Result<Self> {
         read_file(&root.join(MANIFEST_FILE), |bytes| Ok(serde_json::from_slice(bytes)?))
+    }
+
+    /// Returns the link to which the servers of this machine pace their messages.
+    pub fn get_link(&self) -> ServerLink {
+        let round_duration = Duration::from_millis(self.genesis_timeline.round_millis);
+        let [default_rate, rate_per_mbit] = [None, Some(NonZeroU32::MIN)]
+            .map(|mbit_per_second| get_pacing_rate(mbit_per_second, round_duration) as f64);
+        ServerLink::from_rate(
+            self.upload_mbit_per_second.or(NonZeroU32::new((default_rate / rate_per_mbit).round() as u32)),
+        )
     }
 
     /// Returns the endpoints of the first `admitted_count` servers, newest first.

@@ -15,10 +15,16 @@ use crate::record::{Observation, Timeline, Usage};
 const LEDGER_DIRECTORY: &str = "consensus";
 const BLOCK_BYTES: u64 = 512;
 
+/// Returns the user plus system time of this process.
+pub(super) fn measure_cpu_time() -> Option<Duration> {
+    let resources = getrusage(UsageWho::RUSAGE_SELF).ok()?;
+    Some(Duration::from_micros((resources.user_time() + resources.system_time()).num_microseconds() as u64))
+}
+
 /// Fills in the resources of this process, whose files are under `directory`. Without `/proc`, some stay 0.
 pub(super) fn measure_resources(usage: &mut Usage, directory: &Path) {
+    usage.cpu_seconds = measure_cpu_time().unwrap_or_default().as_secs_f64();
     if let Ok(resources) = getrusage(UsageWho::RUSAGE_SELF) {
-        usage.cpu_seconds = (resources.user_time() + resources.system_time()).num_microseconds() as f64 / 1e6;
         usage.peak_rss_bytes = resources.max_rss() as u64;
     }
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();

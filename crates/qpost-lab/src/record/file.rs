@@ -14,7 +14,7 @@ use flate2::write::GzEncoder;
 use super::{Commit, Observation, Record, TimedObservation};
 use crate::json_lines::write_line;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// The most machines that store the submissions of each commit. The others store only their hash.
 const SUBMISSION_COPY_COUNT: usize = 32;
 

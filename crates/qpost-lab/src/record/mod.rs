@@ -5,6 +5,7 @@ mod external;
 mod file;
 mod merge;
 mod shard;
+mod timing;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,9 @@ use serde::{Deserialize, Serialize};
 pub use self::external::ExternalFault;
 pub(crate) use self::file::RecordWriter;
 pub(crate) use self::shard::{Hosts, Shard};
+pub(crate) use self::timing::{
+    AttemptWaits, LatencyHistogram, LoadCounters, LoadRecorder, LoadSeries, RequestTimes, get_sample_millis,
+};
 use crate::workload::{Event, Header};
 
 /// Maps the workload's rounds to Unix time and to the network's rounds.
@@ -37,6 +41,16 @@ impl Timeline {
     /// Returns the rounds from the start of the workload to `unix_millis`, or 0 before the start.
     pub fn to_workload_time(self, unix_millis: u64) -> f64 {
         unix_millis.saturating_sub(self.to_unix_millis(0.0)) as f64 / self.round_millis as f64
+    }
+
+    /// Returns the Unix time at which the network's `round` ends, and the work on its submissions starts.
+    pub fn get_deadline(self, round: Round) -> u64 {
+        self.genesis_unix_millis.saturating_add(self.round_millis.saturating_mul(round.saturating_add(1)))
+    }
+
+    /// Returns the network's round at `unix_millis`.
+    pub fn get_round_at(self, unix_millis: u64) -> Round {
+        unix_millis.saturating_sub(self.genesis_unix_millis) / self.round_millis
     }
 
     /// Returns the workload's number of the network's `round`, or `None` for a warm-up round.
@@ -199,6 +213,14 @@ pub(crate) enum Observation {
         sha256: String,
     },
     Group(crate::history::GroupEvent),
+    PhaseStarted {
+        server: usize,
+        round: Round,
+        phase: Phase,
+    },
+    Waited(AttemptWaits),
+    Requests(RequestTimes),
+    Load(Box<LoadSeries>),
 }
 
 /// An observation and its Unix time.

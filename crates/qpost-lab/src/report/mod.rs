@@ -5,6 +5,7 @@ mod costs;
 mod growth;
 mod plot;
 mod rounds;
+mod time_table;
 mod trend;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use self::costs::{ServerCosts, compute_mean_sent_bytes, compute_step_bytes, sum_
 pub use self::growth::{Growth, MIN_SOAK_ROUNDS};
 pub use self::plot::{Axis, Measurement, draw_cost_plot};
 pub use self::rounds::{RoundSummary, RoundTable};
+pub use self::time_table::{format_time_table, write_time_table};
 pub use self::trend::TrendInterval;
 use crate::check::{Presence, Verdict, check_history, list_resumptions, match_messages};
 use crate::history::{Entry, History, Outcome};
@@ -44,13 +46,17 @@ pub struct Percentiles {
     pub max: f64,
 }
 
+/// Returns the nearest-rank percentile, or `None` without samples.
+fn find_percentile(samples: impl IntoIterator<Item = f64>, percent: usize) -> Option<f64> {
+    let mut samples = Vec::from_iter(samples);
+    let index = (samples.len() * percent).div_ceil(100).checked_sub(1)?;
+    Some(*samples.select_nth_unstable_by(index, f64::total_cmp).1)
+}
+
 impl Percentiles {
     fn from_samples(samples: impl IntoIterator<Item = f64>) -> Self {
-        let mut samples = Vec::from_iter(samples);
-        samples.sort_by(f64::total_cmp);
-        let get_percentile = |percent: usize| {
-            samples.get((samples.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0.0)
-        };
+        let samples = Vec::from_iter(samples);
+        let get_percentile = |percent| find_percentile(samples.iter().copied(), percent).unwrap_or(0.0);
         Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
 }
@@ -71,7 +77,7 @@ pub struct StepBytes {
     pub busiest: f64,
 }
 
-/// How soon mail flowed again after over 20% of the servers were killed or paused in one round.
+/// How soon mail flowed again after 20% or more of the servers were killed or paused in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Resumption {
     /// That round.

@@ -169,9 +169,7 @@ impl RoundTable {
                 Observation::Aborted { round, .. }
                 | Observation::Responded { round, .. }
                 | Observation::Traffic { round, .. } => *round,
-                Observation::Queued { .. } | Observation::Read { .. } => {
-                    unix_millis.saturating_sub(timeline.genesis_unix_millis) / timeline.round_millis
-                }
+                Observation::Queued { .. } | Observation::Read { .. } => timeline.get_round_at(*unix_millis),
                 Observation::Usage(end) => {
                     let start = server_samples.insert(end.server, end).filter(|start| start.round + 1 == end.round);
                     if let Some(start) = start.filter(|start| !start.is_process_start && !end.is_process_start) {
@@ -190,8 +188,7 @@ impl RoundTable {
             rounds.entry(round).or_default().observations.push((*unix_millis, observation));
         }
         let summaries = rounds.iter().map(|(&round, samples)| {
-            let deadline = timeline.round_millis.saturating_mul(round.saturating_add(1));
-            let deadline = timeline.genesis_unix_millis.saturating_add(deadline);
+            let deadline = timeline.get_deadline(round);
             RoundSummary::from_samples(round.wrapping_sub(timeline.first_round).cast_signed(), deadline, samples)
         });
         Self(summaries.collect())

@@ -21,12 +21,13 @@ use super::logging::set_log_time;
 use super::{LinkOptions, SimulationOptions};
 use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster, OrderSigner};
+use crate::fleet::ServerLink;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::instrumentation::Instrumentation;
 use crate::node::organizer::submit_with_retries;
 use crate::node::server::{FaultPlan, LabObserver};
-use crate::record::{Observation, TimedObservation, Timeline};
+use crate::record::{LoadCounters, LoadRecorder, Observation, TimedObservation, Timeline, get_sample_millis};
 use crate::workload::{Action, Header, Partition, Stall};
 
 pub(crate) const SERVER_PORT: u16 = 7400;
@@ -43,6 +44,7 @@ struct Server {
     shutdown: Arc<Notify>,
     /// The disk of the next start, if it is not the host's current one.
     next_disk: Option<MemoryDisk>,
+    load_recorder: LoadRecorder,
 }
 
 pub(super) struct SimulatedCluster {
@@ -68,6 +70,7 @@ pub(super) struct SimulatedCluster {
     stall: Stall,
     /// A finished survey, with the threshold of the restart that it is for.
     survey: Arc<Mutex<Option<(Survey, usize)>>>,
+    next_sample_unix_millis: u64,
     /// The start of the current step.
     unix_millis: Arc<Mutex<u64>>,
     observations: Arc<Mutex<Vec<TimedObservation>>>,
@@ -129,6 +132,7 @@ impl SimulatedCluster {
             loss_per_mille: 0,
             stall: Stall::default(),
             survey: Arc::default(),
+            next_sample_unix_millis: 0,
             unix_millis: Arc::new(Mutex::new(genesis_unix_millis)),
             observations: Arc::default(),
         };
@@ -171,6 +175,7 @@ impl SimulatedCluster {
             plan: plan.clone(),
             shutdown: shutdown.clone(),
             next_disk: None,
+            load_recorder: LoadRecorder::new(server, ServerLink::from_rate(upload_mbit_per_second)),
         });
         let instrumentation = self.instrumentation.clone();
         self.simulation.start_program(host, move |environment| {
@@ -210,6 +215,32 @@ impl SimulatedCluster {
             } else {
                 self.simulation.resume_host(server.host);
             }
+        }
+    }
+
+    /// Reads the servers' counters if a sample is due.
+    fn sample_loads(&mut self, observations: &mut Vec<TimedObservation>) {
+        let unix_millis = self.simulation.get_unix_millis();
+        if unix_millis < self.next_sample_unix_millis {
+            return;
+        }
+        self.next_sample_unix_millis = unix_millis + get_sample_millis(self.genesis_timeline.round_millis);
+        let options = self.links.build_simulation_options();
+        let round_trip_micros = Some((options.min_latency + options.max_latency).as_micros() as u64);
+        for Server { host, load_recorder, .. } in &mut self.servers {
+            let load = self.simulation.get_host_load(*host);
+            let counters = LoadCounters {
+                cpu_millis: self.links.processing_time.then_some(load.processing_time.as_millis() as u64),
+                sent_kilobytes: Some(load.sent_bytes / 1000),
+                received_kilobytes: Some(load.received_bytes / 1000),
+                ..LoadCounters::default()
+            };
+            let series = match self.simulation.is_running(*host) {
+                true => load_recorder.add_reading(unix_millis, counters),
+                false => load_recorder.interrupt_series(),
+            };
+            let series = series.map(|series| Box::new(series.with_round_trip(round_trip_micros)));
+            observations.extend(series.map(|series| (unix_millis, Observation::Load(series))));
         }
     }
 
@@ -283,6 +314,7 @@ impl Cluster for SimulatedCluster {
                 }
             }
             observations.extend(step_observations);
+            self.sample_loads(&mut observations);
         }
         Ok(observations)
     }
