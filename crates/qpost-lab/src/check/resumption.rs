@@ -1,4 +1,4 @@
-//! Measures and checks how soon mail flows again after over 20% of the servers have failed at once.
+//! Measures and checks how soon mail flows again after 20% or more of the servers have failed at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use qpost_protocol::parameters::{CELL_TEXT_BYTES, get_crash_tolerance, get_ledge
 
 use super::{Conversations, MAX_RESUMPTION_ROUNDS, Presence, Promise, Verdict};
 use crate::history::History;
-use crate::workload::{Action, DiskState};
+use crate::workload::{Action, DiskState, Event};
 
 /// What followed one mass failure. Delays count from its round, and end after the history if nothing followed.
 pub(crate) struct Resumption {
@@ -18,26 +18,66 @@ pub(crate) struct Resumption {
     pub reading_delays: BTreeMap<usize, u64>,
 }
 
-fn find_failed_server(action: &Action) -> Option<usize> {
-    match *action {
-        Action::ServerKill { server, .. } | Action::ServerPause { server } => Some(server),
-        _ => None,
+/// How the running servers changed in one round.
+#[derive(Clone, Copy)]
+struct RoundChanges {
+    /// The servers that ran at its start, or the founders if those are more.
+    size: usize,
+    /// The running servers that were killed or paused.
+    failure_count: usize,
+    /// The servers that ran at its end.
+    running_count: usize,
+    /// Whether it had a fault that is neither a crash, a pause nor churn.
+    has_other_fault: bool,
+}
+
+impl RoundChanges {
+    /// Returns whether the promise covers this round in a network of `size` servers: at most 30% and one more are down and not
+    /// replaced, and the others are a ledger quorum.
+    fn is_tolerable(&self, size: usize) -> bool {
+        let max_down_count = (get_crash_tolerance(size) + 1).min(size.saturating_sub(get_ledger_quorum(size)));
+        !self.has_other_fault && self.running_count + max_down_count >= size
     }
 }
 
-/// Returns one entry for each round in which over 20% of the founders' number were killed or paused.
+/// Returns the changes of each round that has an event.
+fn list_changes(history: &History) -> BTreeMap<u64, RoundChanges> {
+    let (founder_count, mut events) = (history.header.servers, Vec::from_iter(history.iter_events()));
+    events.sort_by_key(|event| event.round);
+    let (mut server_count, mut down_servers) = (founder_count, BTreeSet::new());
+    let apply_events = |events: &[&Event]| {
+        let size = server_count.saturating_sub(down_servers.len()).max(founder_count);
+        let (mut failure_count, mut has_other_fault) = (0, false);
+        for event in events {
+            match event.action {
+                Action::ServerKill { server, .. } | Action::ServerPause { server } => {
+                    failure_count += usize::from(down_servers.insert(server));
+                }
+                Action::ServerStop { server } => _ = down_servers.insert(server),
+                Action::ServerResume { server } | Action::ServerRestart { server, disk: DiskState::Keep } => {
+                    down_servers.remove(&server);
+                }
+                Action::ServerJoin { .. } => server_count += 1,
+                Action::ClientOffline { .. } | Action::ClientOnline { .. } => {}
+                _ => has_other_fault = true,
+            }
+        }
+        let running_count = server_count.saturating_sub(down_servers.len());
+        (events[0].round, RoundChanges { size, failure_count, running_count, has_other_fault })
+    };
+    events.chunk_by(|left, right| left.round == right.round).map(apply_events).collect()
+}
+
+/// Returns one entry for each round in which at least 20% of the servers, rounded down, were killed or paused.
 pub(crate) fn list_resumptions(
     history: &History,
     conversations: &Conversations,
     presence: &Presence,
 ) -> Vec<Resumption> {
-    let mut failure_counts = BTreeMap::<u64, usize>::new();
-    for event in history.iter_events().filter(|event| find_failed_server(&event.action).is_some()) {
-        *failure_counts.entry(event.round).or_default() += 1;
-    }
-    failure_counts.retain(|_, count| *count > get_threshold(history.header.servers));
+    let losses =
+        list_changes(history).into_iter().filter(|(_, each)| each.failure_count >= get_threshold(each.size).max(1));
     let end_round = history.get_last_round() + 1;
-    let measure_resumption = |(round, failure_count): (u64, usize)| {
+    let measure_resumption = |(round, RoundChanges { failure_count, .. }): (u64, RoundChanges)| {
         let is_online =
             |client| (round..=round + MAX_RESUMPTION_ROUNDS).all(|other| presence.is_online_throughout(client, other));
         let get_delay = |event_round: Option<u64>| event_round.unwrap_or(end_round).saturating_sub(round);
@@ -65,33 +105,7 @@ pub(crate) fn list_resumptions(
         let sending_delays = first_deliveries.into_iter().map(|(client, (delay, _))| (client, delay)).collect();
         Resumption { round, failure_count, sending_delays, reading_delays }
     };
-    failure_counts.into_iter().map(measure_resumption).collect()
-}
-
-/// Returns the first round with a fault other than a crash or a pause, or after which over 30% of the servers and one more
-/// are down.
-fn find_first_intolerable_round(history: &History) -> Option<u64> {
-    let server_count = history.header.servers;
-    let max_down_count =
-        (get_crash_tolerance(server_count) + 1).min(server_count.saturating_sub(get_ledger_quorum(server_count)));
-    let (mut events, mut down_servers) = (Vec::from_iter(history.iter_events()), BTreeSet::new());
-    events.sort_by_key(|event| event.round);
-    for events in events.chunk_by(|left, right| left.round == right.round) {
-        for event in events {
-            match (find_failed_server(&event.action), &event.action) {
-                (Some(server), _) => _ = down_servers.insert(server),
-                (_, Action::ServerResume { server } | Action::ServerRestart { server, disk: DiskState::Keep }) => {
-                    down_servers.remove(server);
-                }
-                (_, Action::ClientOffline { .. } | Action::ClientOnline { .. }) => {}
-                _ => return Some(event.round),
-            }
-        }
-        if down_servers.len() > max_down_count {
-            return Some(events[0].round);
-        }
-    }
-    None
+    losses.map(measure_resumption).collect()
 }
 
 pub(super) fn check_resumption(
@@ -100,13 +114,15 @@ pub(super) fn check_resumption(
     presence: &Presence,
     verdict: &mut Verdict,
 ) {
-    let resumptions = list_resumptions(history, conversations, presence);
-    if resumptions.is_empty() {
-        return;
-    }
-    let end_round = find_first_intolerable_round(history).unwrap_or(u64::MAX);
+    let changes = list_changes(history);
+    let is_promised = |&Resumption { round, .. }: &Resumption| {
+        changes.range(..round).all(|(_, earlier)| earlier.is_tolerable(earlier.size))
+            && changes
+                .range(round..=round + MAX_RESUMPTION_ROUNDS)
+                .all(|(_, later)| later.is_tolerable(changes[&round].size))
+    };
     for Resumption { round, failure_count, sending_delays, reading_delays } in
-        resumptions.into_iter().filter(|resumption| resumption.round + MAX_RESUMPTION_ROUNDS < end_round)
+        list_resumptions(history, conversations, presence).into_iter().filter(is_promised)
     {
         for (verb, delays) in [("delivered", sending_delays), ("read", reading_delays)] {
             for (client, delay) in delays.into_iter().filter(|&(_, delay)| delay > MAX_RESUMPTION_ROUNDS) {

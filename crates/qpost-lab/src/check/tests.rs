@@ -619,6 +619,27 @@ fn mail_must_flow_within_six_rounds_of_a_crash_of_30_percent() {
 }
 
 #[test]
+fn resumption_is_checked_from_a_loss_of_20_percent_and_under_churn() {
+    let replace_server =
+        |server| [Action::ServerKill { server, phase: None }, Action::ServerJoin { server: server + 10 }];
+    let partition = Action::NetworkPartition(Partition { clients: vec![2], ..Partition::default() });
+    for (failure_count, later_actions, is_checked) in [
+        (3, vec![], false),
+        (4, vec![], true),
+        (6, [10, 11, 12].map(replace_server).concat(), true),
+        (6, Vec::from_iter(kill_servers(10..11)), false),
+        (4, vec![partition], false),
+    ] {
+        let mut history = build_late_history(7);
+        move_reads(&mut history, 7);
+        add_events(&mut history, 0.5, kill_servers(0..failure_count));
+        add_events(&mut history, 2.5, later_actions.clone());
+        let is_broken = list_broken_promises(&history).contains(&Promise::Resumption);
+        assert_eq!(is_broken, is_checked, "{failure_count} failures, and then {later_actions:?}");
+    }
+}
+
+#[test]
 fn file_must_be_complete_once_unaltered_and_a_photo_within_40_rounds() {
     let create_read = |round, sha256: &str| Entry::FileRead { round, id: 0, from: 0, to: 1, sha256: sha256.to_owned() };
     let delivery = Entry::FileDelivered { round: 30, id: 0 };
