@@ -3,7 +3,7 @@
 pub mod check;
 mod disk;
 mod driver;
-mod fleet;
+pub mod fleet;
 pub mod history;
 pub mod json_lines;
 pub mod linking;

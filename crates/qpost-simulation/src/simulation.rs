@@ -348,9 +348,14 @@ impl Simulation {
     /// Limits the host's link to `bits_per_second` in each direction, TCP and IP headers included. Excess packets
     /// queue, and are never dropped. `None`, the default, is unlimited.
     pub fn set_host_bandwidth(&mut self, host: HostId, bits_per_second: Option<NonZeroU64>) {
+        self.set_host_link_rates(host, bits_per_second, bits_per_second);
+    }
+
+    /// Like [`Self::set_host_bandwidth`], with separate bits per second for each direction.
+    pub fn set_host_link_rates(&mut self, host: HostId, uplink: Option<NonZeroU64>, downlink: Option<NonZeroU64>) {
         let interface = self.network.get_interface(host);
-        interface.egress.lock().uplink.bits_per_second = bits_per_second;
-        interface.ingress.lock().downlink.bits_per_second = bits_per_second;
+        interface.egress.lock().uplink.bits_per_second = uplink;
+        interface.ingress.lock().downlink.bits_per_second = downlink;
     }
 
     /// Returns the use of the host's link and processor so far.

@@ -24,6 +24,8 @@ use super::packets::PacketMeter;
 use super::partition::{Dialer, PartitionTable, PartitionedSockets};
 use super::provision::Manifest;
 use super::resources::{measure_resources, spawn_client_sampler};
+use super::shaping::Shaped;
+use crate::fleet::FleetMember;
 use crate::json_lines::write_line;
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
@@ -90,7 +92,11 @@ pub fn run_child(config: &str) -> Result<()> {
             qpost_admin::limit_allocator_arenas();
             let directory = NetworkLayout::new(&root).get_server_directory(server);
             let manifest = Manifest::read_manifest(&root)?;
-            let environment = open_environment(&directory, Dialer::Server(server), manifest.endpoints.clone())?;
+            let mut environment = open_environment(&directory, Dialer::Server(server), manifest.endpoints.clone())?;
+            let FleetMember { actual, announced } = manifest.links[server];
+            if manifest.is_shaped {
+                environment.sockets = Arc::new(Shaped::new(environment.sockets, actual));
+            }
             let (genesis_timeline, bootstrap) = (manifest.genesis_timeline, manifest.list_bootstrap(admitted_count));
             let listen_address = is_on_loopback.then(|| manifest.endpoints[server].address.clone());
             let plan = Arc::new(Mutex::new(FaultPlan::default()));
@@ -100,7 +106,7 @@ pub fn run_child(config: &str) -> Result<()> {
             spawn_command_reader(table, plan, BTreeMap::new());
             let options = ServerOptions {
                 listen_address,
-                upload_mbit_per_second: manifest.upload_mbit_per_second,
+                upload_mbit_per_second: announced.uplink,
                 bootstrap,
                 observer,
                 ..Default::default()
@@ -110,7 +116,7 @@ pub fn run_child(config: &str) -> Result<()> {
                 let (totals, header_bytes) = (traffic.get_totals(), traffic.estimate_header_bytes() / 2);
                 ByteCounts { sent: totals.bytes_sent + header_bytes, received: totals.bytes_received + header_bytes }
             };
-            let recorder = LoadRecorder::new(server, manifest.get_link());
+            let recorder = LoadRecorder::new(server, actual);
             spawn_load_sampler(recorder, genesis_timeline.round_millis, &directory, count_link_bytes, sink);
             let runtime = builder.enable_all().build()?;
             let result =

@@ -9,6 +9,7 @@ mod partition;
 mod prefill;
 mod provision;
 mod resources;
+mod shaping;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, TcpListener};
@@ -20,6 +21,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use self::child::run_child;
 use self::cluster::ProcessCluster;
 use crate::driver::{DriverOptions, RecordStorage, replay_workload};
+use crate::fleet::FleetOptions;
 use crate::json_lines::{read_file, write_file};
 use crate::record::{Hosts, Record, Shard};
 use crate::report::write_time_table;
@@ -48,8 +50,11 @@ pub struct RunOptions {
     #[arg(long)]
     pub steady_repair: bool,
     /// The uplink speed to which each server of this machine paces its messages [default: the server's]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "uplink_range")]
     pub upload_mbit_per_second: Option<NonZeroU32>,
+    /// With any of these, each server's sockets are limited to its link
+    #[command(flatten)]
+    pub fleet: FleetOptions,
     /// The most rounds after the workload's last. With --hosts, all of them run
     #[arg(long, default_value_t = 40)]
     pub max_drain_rounds: u64,

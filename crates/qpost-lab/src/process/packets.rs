@@ -9,9 +9,9 @@ use qpost_server::ByteCounts;
 use crate::record::IpTraffic;
 
 /// The IPv4 header, and the TCP header with timestamps.
-const HEADER_BYTES: u64 = 52;
+pub(super) const HEADER_BYTES: u64 = 52;
 /// The payload of a full packet at an MTU of 1,500.
-const SEGMENT_BYTES: u64 = 1500 - HEADER_BYTES;
+pub(super) const SEGMENT_BYTES: u64 = 1500 - HEADER_BYTES;
 const ROUND_TRIP_SAMPLE_COUNT: usize = 15;
 
 /// The counters of one connection, or their sums.

@@ -17,7 +17,7 @@ use qpost_server::get_pacing_rate;
 use serde::{Deserialize, Serialize};
 
 use super::{RunOptions, prefill};
-use crate::fleet::ServerLink;
+use crate::fleet::{Fleet, FleetMember, FleetOptions};
 use crate::json_lines::read_file;
 use crate::record::{Shard, Timeline};
 use crate::workload::Workload;
@@ -36,22 +36,15 @@ pub(super) struct Manifest {
     pub prefilled_row_count: u64,
     /// Those of the founding and the joining servers, by index.
     pub endpoints: Arc<[Endpoint]>,
-    pub upload_mbit_per_second: Option<NonZeroU32>,
+    /// By index.
+    pub links: Vec<FleetMember>,
+    /// Whether the lab limits each server to its link. Otherwise the link is only what the server paces its messages to.
+    pub is_shaped: bool,
 }
 
 impl Manifest {
     pub fn read_manifest(root: &Path) -> Result<Self> {
         read_file(&root.join(MANIFEST_FILE), |bytes| Ok(serde_json::from_slice(bytes)?))
-    }
-
-    /// Returns the link to which the servers of this machine pace their messages.
-    pub fn get_link(&self) -> ServerLink {
-        let round_duration = Duration::from_millis(self.genesis_timeline.round_millis);
-        let [default_rate, rate_per_mbit] = [None, Some(NonZeroU32::MIN)]
-            .map(|mbit_per_second| get_pacing_rate(mbit_per_second, round_duration) as f64);
-        ServerLink::from_rate(
-            self.upload_mbit_per_second.or(NonZeroU32::new((default_rate / rate_per_mbit).round() as u32)),
-        )
     }
 
     /// Returns the endpoints of the first `admitted_count` servers, newest first.
@@ -64,7 +57,7 @@ impl Manifest {
 pub(super) fn prepare_directory(workload: &Workload, options: &RunOptions, shard: Shard) -> Result<Manifest> {
     let RunOptions { directory, round_seconds, base_port, prefill_days, seed, start_unix_millis, .. } = options;
     let prefill = (prefill_days, options.steady_repair);
-    let base = (round_seconds, base_port, prefill, seed, start_unix_millis);
+    let base = (round_seconds, base_port, prefill, seed, start_unix_millis, options.fleet);
     let settings = serde_json::to_vec(&(base, options.get_hosts(), shard, &workload.header, workload.count_servers()))?;
     let settings_hash = hash_value("lab settings", &settings);
     let base_port = options.choose_base_port(workload.count_servers())?;
@@ -94,6 +87,15 @@ pub(super) fn prepare_directory(workload: &Workload, options: &RunOptions, shard
     disk.replace_file(MANIFEST_FILE, &serde_json::to_vec(&manifest)?)?;
     eprintln!("provisioned in {:.1} s", start.elapsed().as_secs_f64());
     Ok(manifest)
+}
+
+/// Returns the links of the founding and the joining servers. Every machine draws the same ones from the seed.
+fn draw_links(workload: &Workload, options: &RunOptions, round_duration: Duration) -> Vec<FleetMember> {
+    let [default_rate, rate_per_mbit] =
+        [None, Some(NonZeroU32::MIN)].map(|mbit_per_second| get_pacing_rate(mbit_per_second, round_duration) as f64);
+    let uplink = options.upload_mbit_per_second.or(NonZeroU32::new((default_rate / rate_per_mbit).round() as u32));
+    let mut fleet = Fleet::new(options.fleet, workload.header.servers, options.seed.unwrap_or_else(rand::random));
+    (0..workload.count_servers()).map(|_| fleet.draw_member(uplink)).collect()
 }
 
 /// Every machine generates the keys of all nodes, so that all derive the same genesis from the seed.
@@ -140,7 +142,8 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
     let Parameters { start_unix_millis, round_millis, .. } = parameters;
     Ok(Manifest {
         prefilled_row_count: row_count,
-        upload_mbit_per_second: options.upload_mbit_per_second,
+        links: draw_links(workload, options, round_duration),
+        is_shaped: options.fleet != FleetOptions::default(),
         genesis_timeline: Timeline { genesis_unix_millis: start_unix_millis, round_millis, first_round: 0 },
         endpoints: admissions.into_iter().map(|admission| admission.keys.value.endpoint).collect(),
     })

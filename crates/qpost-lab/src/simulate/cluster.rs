@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use super::logging::set_log_time;
 use super::{LinkOptions, SimulationOptions};
 use crate::disk;
 use crate::driver::{BOOTSTRAP_SERVER_COUNT, Cluster, OrderSigner};
-use crate::fleet::ServerLink;
+use crate::fleet::{Fleet, FleetMember};
 use crate::node::Sink;
 use crate::node::client::{ClientCommand, ClientNode};
 use crate::node::instrumentation::Instrumentation;
@@ -53,6 +54,7 @@ pub(super) struct SimulatedCluster {
     rng: Rng,
     has_clock_skew: bool,
     links: LinkOptions,
+    fleet: Fleet,
     instrumentation: Arc<Instrumentation>,
     network: Network,
     /// All admitted servers, newest first.
@@ -119,6 +121,7 @@ impl SimulatedCluster {
             simulation,
             has_clock_skew,
             links,
+            fleet: Fleet::new(links.fleet, header.servers, seed),
             instrumentation,
             endpoints: Arc::new(Mutex::new(endpoints.collect())),
             network,
@@ -165,8 +168,11 @@ impl SimulatedCluster {
         let offset_millis =
             self.skew_clock(host, (genesis_timeline.round_millis as f64 * MAX_SERVER_SKEW_ROUNDS) as i64);
         let (sink, endpoints, plan) = (self.create_sink(), self.endpoints.clone(), Arc::<Mutex<FaultPlan>>::default());
-        let (shutdown, upload_mbit_per_second) = (Arc::new(Notify::new()), self.links.get_mbit_per_second(server));
-        self.simulation.set_host_bandwidth(host, self.links.get_bits_per_second(server));
+        let shutdown = Arc::new(Notify::new());
+        let FleetMember { actual, announced } = self.fleet.draw_member(self.links.get_mbit_per_second(server));
+        let [uplink, downlink] =
+            [actual.uplink, actual.downlink].map(|rate| NonZeroU64::new(1_000_000 * u64::from(rate?.get())));
+        self.simulation.set_host_link_rates(host, uplink, downlink);
         self.simulation.set_host_loss(host, self.links.get_loss_probability(self.loss_per_mille));
         self.simulation.set_host_processing_time(host, self.links.get_processing_time());
         self.servers.push(Server {
@@ -175,7 +181,7 @@ impl SimulatedCluster {
             plan: plan.clone(),
             shutdown: shutdown.clone(),
             next_disk: None,
-            load_recorder: LoadRecorder::new(server, ServerLink::from_rate(upload_mbit_per_second)),
+            load_recorder: LoadRecorder::new(server, actual),
         });
         let instrumentation = self.instrumentation.clone();
         self.simulation.start_program(host, move |environment| {
@@ -183,7 +189,7 @@ impl SimulatedCluster {
             let observer = LabObserver::new(server, genesis_timeline, clock, sink.clone(), plan.clone());
             let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
             let options = ServerOptions {
-                upload_mbit_per_second,
+                upload_mbit_per_second: announced.uplink,
                 bootstrap: endpoints.lock().clone(),
                 observer,
                 ..Default::default()

@@ -1,10 +1,12 @@
 //! The latency, bandwidth and packet loss of a simulated network.
 
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use qpost_simulation::{Options, ProcessingTime};
+
+use crate::fleet::FleetOptions;
 
 /// The interval between the indices of slow servers.
 const SLOW_SERVER_INTERVAL: usize = 10;
@@ -25,11 +27,14 @@ pub struct LinkOptions {
     #[arg(long, value_parser = clap::value_parser!(u64).range(20..))]
     pub round_trip_millis: Option<u64>,
     /// The bandwidth of each server, in each direction [default: unlimited]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "uplink_range")]
     pub link_mbit_per_second: Option<NonZeroU32>,
     /// The bandwidth of every tenth server instead
-    #[arg(long)]
+    #[arg(long, conflicts_with = "uplink_range")]
     pub slow_link_mbit_per_second: Option<NonZeroU32>,
+    /// How the servers' links differ
+    #[command(flatten)]
+    pub fleet: FleetOptions,
     /// The share of the packets from servers that is lost, and retransmitted as by TCP
     #[arg(long, default_value_t = 0.0, value_parser = parse_percent)]
     pub loss_percent: f64,
@@ -67,7 +72,13 @@ impl LinkOptions {
         self.slow_link_mbit_per_second.filter(|_| is_slow).or(self.link_mbit_per_second)
     }
 
-    pub(super) fn get_bits_per_second(&self, server: usize) -> Option<NonZeroU64> {
-        NonZeroU64::new(1_000_000 * u64::from(self.get_mbit_per_second(server)?.get()))
+    pub(super) fn validate_rates(&self) -> Result<()> {
+        ensure!(
+            self.fleet == FleetOptions::default()
+                || self.fleet.uplink_range.is_some()
+                || self.link_mbit_per_second.is_some(),
+            "--downlink-factor and --false-rate-percent need --uplink-range or --link-mbit-per-second"
+        );
+        Ok(())
     }
 }

@@ -102,6 +102,7 @@ impl SimulationOptions {
 pub fn build_workload(base: Option<&Workload>, options: &SimulationOptions, seed: u64) -> Result<Workload> {
     let SimulationOptions { servers, clients, rounds, round_seconds, .. } = *options;
     ensure!((1..=3600).contains(&round_seconds), "--round-seconds is {round_seconds}, expected 1 to 3600");
+    options.links.validate_rates()?;
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut workload = match (base, options.scenario) {
         (Some(workload), _) => workload.clone(),

@@ -3,7 +3,7 @@ use std::num::NonZeroU32;
 use qpost_server::{Phase, Pipeline};
 
 use super::*;
-use crate::fleet::ServerLink;
+use crate::fleet::{FleetOptions, ServerLink};
 use crate::record::{AttemptWaits, Commit, Hosts, LoadCounters, LoadRecorder, Observation, Shard, Timeline};
 use crate::simulate::{LinkOptions, SimulationOptions, simulate_seeds};
 use crate::workload::{Action, Event, Header, Workload};
@@ -25,7 +25,7 @@ fn find_row<'a>(table: &'a str, title: &str, name: &str) -> Vec<&'a str> {
 /// Round 0 commits after 4 s, and after 5 to 9 s at servers 0 to 4. A server works only in the first 2 s after the deadline.
 fn list_observations(server: usize) -> Vec<(u64, Observation)> {
     let rate = NonZeroU32::new(if server == SLOW_SERVER { 2 } else { 8 });
-    let mut recorder = LoadRecorder::new(server, ServerLink::from_rate(rate));
+    let mut recorder = LoadRecorder::new(server, ServerLink { uplink: rate, downlink: rate });
     let mut observations = Vec::from_iter((0..=25_000).step_by(250).filter_map(|unix_millis: u64| {
         let busy_millis = unix_millis.clamp(10_000, 12_000) - 10_000;
         let counters = LoadCounters {
@@ -142,4 +142,25 @@ fn simulated_collapse_shows_every_phase_before_it_and_each_round_after_it() {
     assert!(healthy[0] == "10" && answered_count == fetch_count && fetch_count != "0", "{table}");
     assert_eq!([healthy[2], stalled[12]], ["1, 1", "Round `ready` 20.0"], "{table}");
     assert_eq!([struck[1], stalled[0], stalled[5]], ["5 server_pause", "5", "-"], "{table}");
+}
+
+#[test]
+fn simulated_fleet_has_its_own_downlinks_and_paces_to_its_false_rates() {
+    let workload = Workload { header: Header::from_sizes("", 10, 6, 1), events: Vec::new() };
+    let measure_commit = |fleet| {
+        let links = LinkOptions { link_mbit_per_second: NonZeroU32::new(10), fleet, ..LinkOptions::default() };
+        let options = SimulationOptions { links, max_drain_rounds: 0, ..SimulationOptions::default() };
+        let results =
+            simulate_seeds(0..1, Some(&workload), &options, |_, _, record| format_time_table(&[&record?], None));
+        find_row(results[0].1.as_ref().unwrap(), "When", "Commit")[1].parse::<f64>().unwrap()
+    };
+    let even = FleetOptions::default();
+    let even_seconds = measure_commit(even);
+    for fleet in [
+        FleetOptions { downlink_factor: Some(0.3), ..even },
+        FleetOptions { false_rate_percent: Some(100.0), false_rate_factor: Some(0.3), ..even },
+    ] {
+        let seconds = measure_commit(fleet);
+        assert!(seconds > 1.3 * even_seconds, "{seconds} s with {fleet:?}, and {even_seconds} s without");
+    }
 }
