@@ -1,6 +1,9 @@
 //! The predicted traffic of a round without failures. It lists the shapes of the shared tensors, and takes their packing
 //! from the functions that the protocol uses.
 
+mod attempt;
+mod time;
+
 use std::collections::BTreeMap;
 
 use qpost_field::dense;
@@ -11,6 +14,9 @@ use qpost_protocol::parameters::{
 };
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, CommitLines};
 
+pub use self::attempt::ShuffleSize;
+use self::time::LayerSize;
+pub use self::time::LinkRates;
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
 use crate::publish::{Delivery, DeliveryInputs, get_merged_layout};
@@ -33,6 +39,7 @@ pub struct Traffic {
     pub layer_count: usize,
     /// The all-to-all exchanges outside layers.
     pub opening_count: usize,
+    layers: Vec<LayerSize>,
     live_count: usize,
     threshold: usize,
     lanes: Lanes,
@@ -78,6 +85,7 @@ impl Traffic {
             message_bytes,
             layer_count: 0,
             opening_count: 0,
+            layers: Vec::new(),
             live_count,
             threshold,
             lanes,
@@ -96,6 +104,8 @@ impl Traffic {
     fn add_mean(&mut self, batch: Self, round_count: usize) {
         batch.share_bytes.into_iter().for_each(|(step, byte_count)| self.add_bytes(step, byte_count / round_count));
         batch.message_bytes.into_iter().for_each(|(step, byte_count)| self.record_message(step, byte_count));
+        let divide_layer = |layer: LayerSize| LayerSize { dealing_bytes: layer.dealing_bytes / round_count, ..layer };
+        self.layers.extend(batch.layers.into_iter().map(divide_layer));
         self.layer_count += batch.layer_count / round_count;
         self.opening_count += batch.opening_count.div_ceil(round_count);
     }
@@ -134,8 +144,10 @@ impl Traffic {
             source.get_tile_count() * source.plane_count * source.row_count.div_ceil(*lanes)
         };
         let quorums = transpositions.iter().map(|each| each.source.degree + 1 + each.surplus_count);
-        let pair_count = self.count_dealers(quorums.max().unwrap_or(0)) * (receiver_count - self.threshold - 1);
+        let dealer_count = quorums.max().unwrap_or(0);
+        let pair_count = self.count_dealers(dealer_count) * (receiver_count - self.threshold - 1);
         let dealing_bytes = dense::get_byte_count(transpositions.iter().map(count_sharings).sum());
+        self.layers.push(LayerSize { dealing_bytes, dealer_count, receiver_count });
         self.record_message(step, dealing_bytes);
         self.add_bytes(step, dealing_bytes * pair_count / self.live_count);
     }

@@ -287,7 +287,7 @@ impl MemoryNetwork {
             quorum: participants.len() * 3 / 4,
             light_servers: ServerSet::default(),
             lagging_servers: ServerSet::default(),
-            slow_link_servers: ServerSet::default(),
+            slow_upload_rates: BTreeMap::new(),
             spare_dealer_count: get_spare_count(participants.len()),
             dealer_rotation: 0,
             dealer_delays: BTreeMap::new(),

@@ -22,7 +22,7 @@ use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 const SALT_BYTES: usize = 4;
 
 /// The settings of one attempt. All participants must agree on all but `own_id`, `known_member_count`, `keys`, `lagging_servers`,
-/// `slow_link_servers`, `has_recent_failure`, `timeouts` and `min_bytes_per_second`.
+/// `slow_upload_rates`, `has_recent_failure`, `timeouts` and `min_bytes_per_second`.
 #[derive(Clone)]
 pub struct SessionConfig {
     /// This server.
@@ -43,8 +43,9 @@ pub struct SessionConfig {
     pub light_servers: ServerSet,
     /// Participants that have often been late. Layers wait one tick for them, unless they need them for a quorum.
     pub lagging_servers: ServerSet,
-    /// Participants whose announced rate is low. Unlike the other light servers, they are certain to delay a layer in which they deal.
-    pub slow_link_servers: ServerSet,
+    /// The bytes per second of the participants whose announced uplink is slow. They are certain to delay a layer in which they
+    /// deal, so the slowest deal last, and a layer that needs one of them allows for its rate.
+    pub slow_upload_rates: BTreeMap<ServerId, u64>,
     /// The holders beyond a quorum that deal at once. See [`get_spare_count`](crate::layer::get_spare_count).
     pub spare_dealer_count: usize,
     /// Rotates the dealers. Consecutive values, such as rounds, spread their work evenly.
@@ -62,7 +63,7 @@ pub struct SessionConfig {
     pub label: Digest,
     /// The timeouts.
     pub timeouts: Timeouts,
-    /// The rate of the slowest link that a step waits for. Timeouts start once that link has had time for the step.
+    /// The rate of the slowest link that every step waits for. Timeouts start once that link has had time for the step.
     pub min_bytes_per_second: u64,
 }
 

@@ -111,9 +111,14 @@ impl Wait {
 impl<C: Channel> Session<C> {
     /// Starts a wait in which each server sends or receives about `transfer_bytes`.
     pub(crate) fn start_wait(&mut self, step: Step, transfer_bytes: usize) -> Wait {
+        self.start_wait_at_rate(step, transfer_bytes, u64::MAX)
+    }
+
+    /// Like [`Self::start_wait`], if the step also needs a link of `bytes_per_second`.
+    pub(crate) fn start_wait_at_rate(&mut self, step: Step, transfer_bytes: usize, bytes_per_second: u64) -> Wait {
         self.update_unresponsive_servers();
         let (tick, timeouts) = (self.config.timeouts.tick, &mut self.config.timeouts);
-        let seconds = transfer_bytes as f64 / self.config.min_bytes_per_second.max(1) as f64;
+        let seconds = transfer_bytes as f64 / self.config.min_bytes_per_second.min(bytes_per_second).max(1) as f64;
         // The bytes of proofs are only a bound, which an accuser that sends none must not use up.
         let max_transfer_time = if step == Step::Proofs { timeouts.step } else { MAX_TRANSFER_TIME };
         let transfer_time = Duration::from_secs_f64(seconds).min(max_transfer_time);

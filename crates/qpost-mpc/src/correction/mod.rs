@@ -54,6 +54,28 @@ impl ClientSharings {
         require_argument(has_all_rows, "the shares of an input must have one element per row")
     }
 
+    /// Moves the shares of the ascending `inputs` into sharings of their own.
+    pub fn take_inputs(&mut self, inputs: &[usize]) -> Self {
+        let take_shares =
+            |shares: &mut Vec<Option<_>>| inputs.iter().map(|&input| shares.get_mut(input)?.take()).collect();
+        Self {
+            holders: self.holders.clone(),
+            input_count: inputs.len(),
+            shares: self.shares.as_mut().map(take_shares),
+            refuted: (0..inputs.len()).filter(|&index| self.refuted.contains(&inputs[index])).collect(),
+            ..*self
+        }
+    }
+
+    /// Inverts [`Self::take_inputs`] after a correction of `part`. A server that has no shares of it keeps none at all.
+    pub fn restore_inputs(&mut self, inputs: &[usize], part: Self) {
+        self.holders = part.holders;
+        self.shares = self.shares.take().zip(part.shares).map(|(mut shares, corrected)| {
+            inputs.iter().zip(corrected).for_each(|(&input, share)| shares[input] = share);
+            shares
+        });
+    }
+
     /// Returns this server's shares, unless it lacks one. Outside a correction, such a server must deal nothing.
     pub fn get_complete_shares(&self) -> Option<Vec<&[Fp]>> {
         self.shares.as_ref()?.iter().map(Option::as_deref).collect()
@@ -71,6 +93,26 @@ pub(crate) struct Correction {
     pub unproven: Vec<usize>,
     /// The nonce of the sharing that each input now has, if nonces were dealt and this server has corrected shares.
     pub nonces: Option<Vec<Nonce>>,
+}
+
+impl Correction {
+    fn list_input_sets(&mut self) -> [&mut Vec<usize>; 3] {
+        [&mut self.invalid, &mut self.ambiguous, &mut self.unproven]
+    }
+
+    /// Replaces each index by the result of `get_input`, which must preserve their order.
+    pub fn map_inputs(mut self, get_input: impl Fn(usize) -> usize) -> Self {
+        self.list_input_sets().into_iter().flatten().for_each(|index| *index = get_input(*index));
+        self
+    }
+
+    /// Adds the correction of `other` inputs of the same sharings.
+    pub fn merge(&mut self, mut other: Self) {
+        for (inputs, other_inputs) in self.list_input_sets().into_iter().zip(other.list_input_sets()) {
+            inputs.append(other_inputs);
+            inputs.sort_unstable();
+        }
+    }
 }
 
 /// The verified dealings of some sharings.

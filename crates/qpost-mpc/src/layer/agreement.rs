@@ -92,7 +92,9 @@ impl<'a, 'b> Agreement<'a, 'b> {
     async fn run_exchange<C: Channel>(mut self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
         let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
         let candidates = participants.difference(&self.plan.skipped);
-        let mut wait = session.start_wait(self.plan.step, count_dealt_bytes(&self.plan.parts, candidates.len()));
+        let (dealt_bytes, rate) =
+            (count_dealt_bytes(&self.plan.parts, candidates.len()), self.ranking.find_required_rate(session));
+        let mut wait = session.start_wait_at_rate(self.plan.step, dealt_bytes, rate);
         wait.needs_leader = true;
         let result = self.wait_for_decision(session, &mut wait).await;
         // The decision's receivers hold all the dealings that they need, and the other servers may use none.

@@ -126,8 +126,10 @@ impl Leader {
         }
         let has_stalled = 3 * wait.get_stalled_time() >= 2 * timeouts.overdue;
         if !has_quorum(session, plan, &selection.receivers) {
-            // Later steps may need fewer servers than the session's quorum.
-            return (selection.receivers.len() >= plan.min_receiver_count && has_stalled).then_some(selection);
+            // Later steps may need fewer servers than the session's quorum. Only the receivers of the results can commit them.
+            let min_holder_count = if plan.step == Step::Results { session.min_live_count } else { 0 };
+            let is_sufficient = selection.receivers.len() >= plan.min_receiver_count.max(min_holder_count);
+            return (is_sufficient && has_stalled).then_some(selection);
         }
         let quorum_time = *self.quorum_time.get_or_insert(wait.get_elapsed());
         if self.lacks_margin(session, plan, &selection.receivers) {

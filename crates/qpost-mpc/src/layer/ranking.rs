@@ -4,6 +4,7 @@
 //! reserves, and deal when a holder before them is unavailable or the exchange stalls. Only traffic depends on the
 //! choice, so servers need not agree on it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use qpost_protocol::{ServerId, ServerSet};
@@ -36,6 +37,7 @@ enum DealerClass {
     Late,
     /// Light only because it is lagging.
     Lagging,
+    /// Light, or with a slow uplink.
     Light,
     LateLight,
     /// Late in the last layer, together with more servers than the spare dealers can replace.
@@ -70,14 +72,16 @@ impl Ranking {
             && !needs_surplus;
         order.sort_by_key(|&id| {
             let (is_late, is_lagging) = (!session.latest_receivers.contains(id), config.lagging_servers.contains(id));
-            match config.light_servers.contains(id) {
+            let slow_rate = config.slow_upload_rates.get(&id).copied();
+            let class = match config.light_servers.contains(id) || slow_rate.is_some() {
                 _ if is_late && is_mass_failure => DealerClass::Silent,
                 false if is_late || is_lagging => DealerClass::Late,
                 false => DealerClass::Timely,
-                true if is_lagging && !config.slow_link_servers.contains(id) => DealerClass::Lagging,
+                true if is_lagging && slow_rate.is_none() => DealerClass::Lagging,
                 true if is_late || is_lagging => DealerClass::LateLight,
                 true => DealerClass::Light,
-            }
+            };
+            (class, Reverse(slow_rate.unwrap_or(u64::MAX)))
         });
         let (spare_count, light_spare_count) = if needs_surplus {
             (order.len(), config.threshold)
@@ -100,6 +104,18 @@ impl Ranking {
         if includes_light {
             self.light_spare_count = self.order.len();
         }
+    }
+
+    /// Returns the slowest uplink of the dealers without which there is no quorum, or `u64::MAX` if none of them is slow.
+    pub fn find_required_rate<C: Channel>(&self, session: &Session<C>) -> u64 {
+        let unavailable = session.inbox.get_departed().union(&session.unresponsive_servers);
+        let find_rate = |(holders, required): &(ServerSet, usize)| {
+            let get_rate = |id| session.config.slow_upload_rates.get(&id).copied().unwrap_or(u64::MAX);
+            let mut rates = Vec::from_iter(holders.difference(&unavailable).iter().map(get_rate));
+            rates.sort_unstable_by_key(|&rate| Reverse(rate));
+            rates.into_iter().take(*required).next_back()
+        };
+        self.quorum.iter_requirements().filter_map(find_rate).min().unwrap_or(u64::MAX)
     }
 
     /// Returns the holders that have to deal if `unavailable` do not.

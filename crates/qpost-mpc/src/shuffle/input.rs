@@ -19,9 +19,11 @@ use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lan
 
 /// The submissions of one epoch. Everything but `shares`, `refuted` and `nonces` is the same on all participants.
 pub struct InputGroup {
-    /// The servers that deal first. One that lacks a submission fails. If there are none, the attempt starts with a
-    /// correction. The caller must ensure that the honest ones have the same nonce for each submission.
+    /// The servers that deal first. If there are none, the attempt starts with a correction of all submissions. The caller must
+    /// ensure that the honest ones have each submission outside `incomplete`, and the same nonce for it.
     pub dealers: ServerSet,
+    /// The indices of the submissions that are corrected before `dealers` deal.
+    pub incomplete: BTreeSet<usize>,
     /// The servers that deal in a correction, which include `dealers`.
     pub holders: ServerSet,
     /// l_in.
@@ -146,9 +148,10 @@ pub(super) async fn reshare_inputs<C: Channel>(
     let submission_count = groups.iter().map(|group| group.ids.len()).sum();
     let slots = grid.assign_slots(submission_count, session.get_transcript());
     let (plane_count, block_lanes) = (grid.count_input_planes(submission_count), lanes.fit_columns(grid.block_count));
-    let (mut layouts, mut inputs, mut free_slots) = (Vec::new(), Vec::new(), &slots[..]);
+    let (mut layouts, mut inputs, mut incomplete, mut free_slots) = (Vec::new(), Vec::new(), Vec::new(), &slots[..]);
     for group in groups.into_iter().filter(|group| !group.ids.is_empty()) {
         require_argument(group.lanes > 0, "the lanes of an input group must be positive")?;
+        incomplete.push(group.incomplete);
         let InputGroup { dealers, holders, ids, has_tags, shares, refuted, nonces, .. } = group;
         let (input_count, public_tags) =
             (ids.len(), ids.iter().filter(|_| !has_tags).map(|id| Fp::from_u64(id.round)).collect());
@@ -167,11 +170,12 @@ pub(super) async fn reshare_inputs<C: Channel>(
             .map(|(shares, layout)| shares.as_ref().map(|shares| layout.arrange_shares(shares)));
         sources.chain(factors.clone()).map(|source| Request::transpose(source, block_lanes)).collect()
     };
-    let first_dealers = Vec::from_iter(
-        inputs.iter().map(|group| (group.dealers.clone(), group.sharings.get_complete_shares().is_some())),
-    );
+    let first_dealers = Vec::from_iter(inputs.iter().zip(&incomplete).map(|(group, incomplete)| {
+        let dealers = if incomplete.is_empty() { group.dealers.clone() } else { ServerSet::default() };
+        (dealers, group.sharings.get_complete_shares().is_some())
+    }));
     let (mut layer, corrections) =
-        run_input_layer(session, Step::Input, &mut inputs, lanes.product, create_requests).await?;
+        run_input_layer(session, Step::Input, (&mut inputs, &incomplete), lanes.product, create_requests).await?;
 
     let mut cell_ids = Vec::new();
     for (group, first_dealers) in inputs.iter().zip(first_dealers) {

@@ -75,8 +75,11 @@ async fn run_shuffle<C: Channel>(
     let submission_count = groups.iter().map(|group| group.ids.len()).sum();
     let has_valid_capacity = |group: &InputGroup| group.client_capacity <= client_capacity;
     require_argument(groups.iter().all(has_valid_capacity), "an input group exceeds client_capacity")?;
-    let descriptions: Vec<_> =
-        groups.iter().map(|group| (&group.dealers, &group.holders, group.lanes, &group.ids, group.has_tags)).collect();
+    let descriptions = Vec::from_iter(
+        groups
+            .iter()
+            .map(|group| (&group.dealers, &group.incomplete, &group.holders, group.lanes, &group.ids, group.has_tags)),
+    );
     let prepared = Vec::from_iter(preparations.iter().map(|preparation| (preparation.id, &preparation.holders)));
     session.extend_transcript(&("shuffle", lanes, client_capacity, descriptions, prepared));
     destination.extend_transcript(session)?;

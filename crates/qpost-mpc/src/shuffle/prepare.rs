@@ -36,7 +36,7 @@ pub struct PreparationId {
 }
 
 impl PreparationId {
-    fn get_grid(&self) -> Grid {
+    pub(crate) fn get_grid(&self) -> Grid {
         Grid::choose(self.cell_count, self.grid_lanes)
     }
 

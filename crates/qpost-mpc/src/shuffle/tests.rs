@@ -75,6 +75,7 @@ async fn deliver_with_lanes(
         let (own_shares, preparation) = (&shares[&session.config.own_id], preparations[&session.config.own_id].clone());
         let group = InputGroup {
             dealers: servers.clone(),
+            incomplete: Default::default(),
             holders: servers.clone(),
             lanes: layout.lanes,
             threshold: THRESHOLD,

@@ -122,6 +122,49 @@ async fn clients_with_wrong_or_missing_shares_do_not_keep_lying_dealers_from_bei
     }
 }
 
+/// Returns 60 messages and their group, of which each of four servers lacks another submission.
+fn create_incomplete_group(world: &mut World) -> (Vec<Message>, SharedGroup) {
+    let messages = world.create_messages(60, 40);
+    let mut group = world.share_messages(&messages);
+    for (server, submission) in (0..4).zip([3, 17, 18, 59]) {
+        group.shares.get_mut(&get_server(server)).expect("the server is a holder")[submission].clear();
+        group.incomplete.insert(submission);
+    }
+    (messages, group)
+}
+
+#[tokio::test(start_paused = true)]
+async fn correction_of_the_incomplete_submissions_alone_sends_under_a_quarter_of_the_shares() {
+    let mut byte_counts = Vec::new();
+    for is_partial in [true, false] {
+        let mut world = World::new(20, 4, 8);
+        let (messages, mut group) = create_incomplete_group(&mut world);
+        group.incomplete.retain(|_| is_partial);
+        let counter = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+        byte_counts.push(counter.clone());
+        world.network.set_interceptor(move |envelope| {
+            if envelope.step == qpost_mpc::Step::InputShares {
+                counter.fetch_add(envelope.payload.len(), std::sync::atomic::Ordering::Relaxed);
+            }
+            qpost_mpc::memory::Action::Deliver
+        });
+        assert_rejections(&mut world, &[group], messages, &[]).await;
+    }
+    let [partial, complete] = [0, 1].map(|index| byte_counts[index].load(std::sync::atomic::Ordering::Relaxed));
+    assert!(0 < partial && 4 * partial < complete, "{partial} and {complete} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_shares_inside_and_outside_the_incomplete_submissions_are_corrected() {
+    let mut world = World::new(20, 4, 9);
+    let (messages, mut group) = create_incomplete_group(&mut world);
+    group.incomplete.insert(30);
+    corrupt_shares(&mut group, 9, [2, 17, 40]);
+    [5, 30, 31].into_iter().for_each(|submission| randomize_sharing(&mut world, &mut group, submission, 0));
+    assert_rejections(&mut world, &[group], messages, &[5, 30, 31]).await;
+    assert_eq!(world.network.take_evidence(), []);
+}
+
 #[tokio::test(start_paused = true)]
 async fn constraints_apply_to_corrected_cells() {
     let mut world = World::new(20, 4, 7);

@@ -74,7 +74,17 @@ pub struct Message {
 pub struct SharedGroup {
     pub lanes: usize,
     pub has_tags: bool,
+    /// The submissions that are corrected first.
+    pub incomplete: std::collections::BTreeSet<usize>,
     pub shares: BTreeMap<ServerId, Vec<Vec<Fp>>>,
+}
+
+impl SharedGroup {
+    /// Returns whether every server has all submissions outside `incomplete`.
+    fn has_dealers(&self) -> bool {
+        let mut shares = self.shares.values().flat_map(|shares| shares.iter().enumerate());
+        shares.all(|(index, share)| !share.is_empty() || self.incomplete.contains(&index))
+    }
 }
 
 pub struct World {
@@ -159,7 +169,7 @@ impl World {
             let get_cell = |cell| (0..layout.get_tile_count()).map(|tile| tensor.get_share(tile, 0, cell)).collect();
             (id, (0..cells.len()).map(get_cell).collect())
         });
-        SharedGroup { lanes, has_tags: true, shares: shares.collect() }
+        SharedGroup { lanes, has_tags: true, incomplete: Default::default(), shares: shares.collect() }
     }
 
     /// Shares `cells` among all servers, with the default lanes.
@@ -192,9 +202,8 @@ impl World {
         let create_destination = self.build_destination_factory();
         let (leader, parameters, lanes, threshold) = (self.get_leader(), &self.parameters, self.lanes, self.threshold);
         let create_input = |group: &SharedGroup, own_id, indices: &mut std::ops::RangeFrom<usize>| InputGroup {
-            dealers: (group.shares.keys().copied())
-                .filter(|_| group.shares.values().flatten().all(|share| !share.is_empty()))
-                .collect(),
+            dealers: (group.shares.keys().copied()).filter(|_| group.has_dealers()).collect(),
+            incomplete: group.incomplete.clone(),
             holders: group.shares.keys().copied().collect(),
             lanes: group.lanes,
             threshold,

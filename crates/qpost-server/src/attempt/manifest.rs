@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use bytes::Bytes;
+use qpost_mpc::cost::LinkRates;
 use qpost_protocol::codec::{decode, encode, hash_value};
 use qpost_protocol::{Digest, ServerId, ServerSet};
 use serde::de::DeserializeOwned;
@@ -25,6 +26,9 @@ const MAX_FAILED_LEADERS: usize = 4;
 const LEADER_PROBE_TICKS: u32 = 12;
 /// The consecutive failures after which attempts are robust. A single one is usually a crash, and must not add work.
 const ROBUST_FAILURE_COUNT: u32 = 2;
+/// The same with under t spare servers and no sign of a deviation. Slow links then cause most failures, and more work would
+/// cause further ones.
+const OUTAGE_ROBUST_FAILURE_COUNT: u32 = 4;
 /// One in this many consecutive attempts is ordinary. Robust ones send far more, and can fail for that reason alone.
 const ORDINARY_ATTEMPT_PERIOD: u32 = 3;
 /// Attempts are robust if more servers have open accusations than the threshold divided by this.
@@ -47,15 +51,30 @@ pub struct Manifest<Inputs> {
     pub inputs: Inputs,
 }
 
+/// The fields of a [`Manifest`] from which its lanes follow.
+#[derive(Clone)]
+pub struct Roles {
+    pub participants: ServerSet,
+    pub light_servers: ServerSet,
+    pub is_robust: bool,
+}
+
 impl<Inputs> Manifest<Inputs> {
+    pub fn get_roles(&self) -> Roles {
+        let (participants, light_servers) = (self.participants.clone(), self.light_servers.clone());
+        Roles { participants, light_servers, is_robust: self.is_robust }
+    }
+
     /// Returns the error of a server that refuses the manifest.
     pub fn describe_refusal(&self, reason: ManifestFault) -> AttemptError {
         AttemptError::ManifestRefused { leader: self.leader, reason }
     }
 }
 
-fn is_robust_after(failure_count: u32) -> bool {
-    failure_count >= ROBUST_FAILURE_COUNT && !failure_count.is_multiple_of(ORDINARY_ATTEMPT_PERIOD)
+/// `may_be_slow` means that there are under t spare servers, and no sign of a deviation.
+fn is_robust_after(failure_count: u32, may_be_slow: bool) -> bool {
+    let min_count = if may_be_slow { OUTAGE_ROBUST_FAILURE_COUNT } else { ROBUST_FAILURE_COUNT };
+    failure_count >= min_count && !failure_count.is_multiple_of(ORDINARY_ATTEMPT_PERIOD)
 }
 
 /// Returns the servers that may take part in an attempt on `state`. Those that have joined by `latest_state` must get no
@@ -115,8 +134,13 @@ impl Attempt<'_> {
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
     /// results of an attempt that succeeds, and only a robust one lets them prove that.
     pub(super) fn expects_deviations(&self) -> bool {
-        is_robust_after(*self.driver.failure_count.lock())
-            || self.state.exclusions.count_accusers() > self.state.threshold / TOLERATED_VICTIM_DIVISOR
+        let (threshold, accuser_count) = (self.state.threshold, self.state.exclusions.count_accusers());
+        let live_count = self.get_candidates().intersection(&self.state.get_member_set()).len();
+        let may_be_slow = live_count < self.state.get_round_quorum() + threshold
+            && accuser_count == 0
+            && !*self.driver.has_failed_check.lock();
+        is_robust_after(*self.driver.failure_count.lock(), may_be_slow)
+            || accuser_count > threshold / TOLERATED_VICTIM_DIVISOR
     }
 
     /// Sends `report` to the leader, which derives the inputs from all reports with `select_inputs`. Returns the
@@ -229,8 +253,7 @@ impl Attempt<'_> {
             tokio::time::sleep(self.timeouts.tick).await;
             reports = self.decode_reports();
         }
-        let (participants, light_servers) = self.select_participants(&reports);
-        let is_robust = self.expects_deviations();
+        let Roles { participants, light_servers, is_robust } = self.select_roles(&reports).clone();
         let links = self.driver.inbox.state.lock().collect_links(&participants);
         let dealer_delays = links.compute_dealer_delays(&participants, &light_servers, self.state.threshold);
         let inputs = select_inputs(&reports)?;
@@ -254,18 +277,28 @@ impl Attempt<'_> {
         }
     }
 
-    /// Returns the participants and the light servers of a manifest that this server sends now.
+    /// Returns the roles of the manifest that this server derives from `reports`. Only the first call selects them.
+    pub fn select_roles<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> &Roles {
+        self.own_roles.get_or_init(|| self.derive_roles(&reports.keys().copied().collect()))
+    }
+
+    /// Returns the roles of a manifest that this server sends now, if `reporters` have reported.
     ///
     /// A trailing server that has answered a probe takes part. Its entry may be queued behind the bytes of a failed attempt,
     /// and a retry without it would have less slack than that one.
-    pub fn select_participants<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> (ServerSet, ServerSet) {
+    fn derive_roles(&self, reporters: &ServerSet) -> Roles {
         let state = self.driver.inbox.state.lock();
         let trailing_servers = self.find_trailing_servers(&state);
         let live_servers = trailing_servers.iter().filter(|&id| !self.context.mesh.is_probe_unanswered(id)).collect();
         let ready = self.find_ready_servers(&state).union(&live_servers).intersection(&self.state.get_member_set());
-        let participants = ready.union(&reports.keys().copied().collect());
+        let participants = ready.union(reporters);
         let light_servers = state.collect_links(&participants).select_light_servers(self.state.threshold);
-        (participants, light_servers)
+        Roles { participants, light_servers, is_robust: self.expects_deviations() }
+    }
+
+    /// Returns the announced rates of the participants in `roles`.
+    pub fn collect_link_rates(&self, roles: &Roles) -> LinkRates {
+        self.driver.inbox.state.lock().collect_links(&roles.participants).describe_rates(&roles.light_servers)
     }
 
     fn find_reporters(&self, state: &InboxState, members: &ServerSet) -> ServerSet {
@@ -340,9 +373,14 @@ mod tests {
     }
 
     #[test]
+    fn attempts_with_few_spare_servers_are_robust_only_after_four_failures() {
+        assert_eq!(Vec::from_iter((0..9).filter(|&count| is_robust_after(count, true))), [4, 5, 7, 8]);
+    }
+
+    #[test]
     fn any_three_consecutive_attempts_include_an_ordinary_and_a_robust_one() {
         for first_count in 0..20 {
-            let robust_count = (first_count..first_count + 3).filter(|&count| is_robust_after(count)).count();
+            let robust_count = (first_count..first_count + 3).filter(|&count| is_robust_after(count, false)).count();
             assert!((1..=2).contains(&robust_count), "{robust_count} robust attempts after {first_count} failures");
         }
     }

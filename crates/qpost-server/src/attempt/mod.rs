@@ -33,7 +33,7 @@ pub use self::evidence::{EvidenceStore, run_accusations};
 pub use self::history::{AttemptHistory, AttemptTrace, Pipeline, StepWait};
 use self::inbox::MessageKind;
 pub use self::inbox::{AttemptId, AttemptInbox};
-pub use self::manifest::Manifest;
+pub use self::manifest::{Manifest, Roles};
 pub use self::session::AttemptSession;
 pub use self::thread::run_on_thread;
 use crate::context::Context;
@@ -74,6 +74,8 @@ pub struct AttemptDriver {
     pub history: Arc<AttemptHistory>,
     /// The attempts that have failed after their manifest since the last one that succeeded.
     failure_count: Mutex<u32>,
+    /// Whether one of them has found wrong shares.
+    has_failed_check: Mutex<bool>,
     /// The latest round in which an attempt with wide lanes failed.
     wide_failure_round: Mutex<Option<Round>>,
     /// How often failures under overload have doubled the timeouts.
@@ -100,6 +102,7 @@ impl AttemptDriver {
             evidence,
             history,
             failure_count: Mutex::default(),
+            has_failed_check: Mutex::default(),
             wide_failure_round: Mutex::default(),
             doubling_count: Mutex::default(),
             pause: Mutex::default(),
@@ -149,6 +152,8 @@ pub struct Attempt<'a> {
     quorum: usize,
     /// The report that this server has sent to the leader.
     own_report: OnceLock<Vec<u8>>,
+    /// The roles in this server's manifest, if it leads.
+    own_roles: OnceLock<Roles>,
     /// The session's [transfer counter](qpost_mpc::Session::get_transfer_counter).
     transfer_millis: OnceLock<Arc<AtomicU64>>,
     /// The participants of the session, once it has started.
@@ -187,6 +192,7 @@ impl<'a> Attempt<'a> {
             timeouts: driver.select_timeouts(),
             quorum,
             own_report: OnceLock::new(),
+            own_roles: OnceLock::new(),
             transfer_millis: OnceLock::new(),
             participants: OnceLock::new(),
             has_wide_lanes: Mutex::default(),
@@ -223,7 +229,7 @@ impl<'a> Attempt<'a> {
             }
         };
         match &result {
-            Ok(_) => *self.driver.failure_count.lock() = 0,
+            Ok(_) => (*self.driver.failure_count.lock(), *self.driver.has_failed_check.lock()) = (0, false),
             Err(error) if self.trace.lock().leader.is_some() => self.count_failure(error),
             Err(_) => {}
         }

@@ -55,7 +55,7 @@ impl Attempt<'_> {
             quorum: self.get_agreed_quorum(),
             light_servers: manifest.light_servers.clone(),
             lagging_servers: links.find_lagging_servers(),
-            slow_link_servers: links.find_slow_links(),
+            slow_upload_rates: links.list_slow_upload_rates(state.threshold),
             spare_dealer_count: get_spare_count(manifest.participants.len()),
             dealer_rotation: (self.id.round as u32).wrapping_add(self.id.index.into()),
             dealer_delays: manifest.participants.iter().zip(manifest.dealer_delays.iter().copied()).collect(),
@@ -65,7 +65,7 @@ impl Attempt<'_> {
             keys: Arc::new(SessionKeys { signing_key: self.context.identity.seed.get_signing_key(), verifying_keys }),
             label: compute_session_label(state.network, self.context.lineage, (self.driver.topic, self.id), manifest),
             timeouts: qpost_mpc::Timeouts { tick, straggler, overdue, step: exchange },
-            min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers),
+            min_bytes_per_second: links.get_min_awaited_rate(&manifest.light_servers, state.threshold),
         };
         let channel = AttemptChannel::new(self, manifest.participants.clone());
         let session = Session::new(channel, config, self.context.environment.entropy.create_rng());

@@ -1,28 +1,20 @@
 //! Attempts with wide lanes, whose failure shows only that the network is not healthy.
 
-use std::collections::BTreeMap;
-
 use qpost_mpc::MpcError;
 use qpost_protocol::parameters::{WIDE_FAILURE_ROUNDS, WideLanes};
-use qpost_protocol::{ServerId, ServerSet};
 
-use super::{Attempt, AttemptError, Manifest};
+use super::{Attempt, AttemptError, Manifest, Roles};
 
 impl Attempt<'_> {
-    fn fit_wide_lanes(&self, participants: &ServerSet, light_servers: &ServerSet) -> Option<WideLanes> {
+    /// Returns the wide lanes, if `roles` are not robust and have their spare servers.
+    pub fn fit_wide_lanes(&self, roles: &Roles) -> Option<WideLanes> {
         WideLanes::choose(self.get_agreed_state().members.len(), self.state.threshold)
-            .filter(|wide| wide.has_spare_servers(participants, light_servers))
+            .filter(|wide| !roles.is_robust && wide.has_spare_servers(&roles.participants, &roles.light_servers))
     }
 
-    /// Returns the wide lanes, if `manifest` is not robust and has their spare servers.
+    /// Like [`Self::fit_wide_lanes`], for the roles of `manifest`.
     pub fn find_wide_lanes<Inputs>(&self, manifest: &Manifest<Inputs>) -> Option<WideLanes> {
-        self.fit_wide_lanes(&manifest.participants, &manifest.light_servers).filter(|_| !manifest.is_robust)
-    }
-
-    /// Returns whether [`Self::find_wide_lanes`] accepts the manifest that this server derives from `reports` now.
-    pub fn expects_wide_lanes<Report>(&self, reports: &BTreeMap<ServerId, Report>) -> bool {
-        let (participants, light_servers) = self.select_participants(reports);
-        self.fit_wide_lanes(&participants, &light_servers).is_some() && !self.expects_deviations()
+        self.fit_wide_lanes(&manifest.get_roles())
     }
 
     /// Marks the attempt as one with wide lanes.
@@ -45,6 +37,7 @@ impl Attempt<'_> {
         let has_wrong_shares =
             matches!(error, AttemptError::Computation(MpcError::NonzeroSyndrome | MpcError::InconsistentShares(_)));
         if has_wrong_shares || !has_wide_lanes {
+            *self.driver.has_failed_check.lock() |= has_wrong_shares;
             let failure_count = &mut *self.driver.failure_count.lock();
             *failure_count = failure_count.saturating_add(1);
         }

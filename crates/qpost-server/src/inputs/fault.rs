@@ -41,6 +41,10 @@ pub enum ManifestFault {
     OmittedOverdueInputs(usize),
     #[error("{invented_count} of its inputs have too few holders, and {tolerated_count} are tolerated")]
     InventedInputs { invented_count: usize, tolerated_count: usize },
+    #[error("its last round {0} is committed, in the future, or earlier than one of its submissions")]
+    InvalidLastRound(Round),
+    #[error("it names {lanes} product lanes, which may not replace the usual {usual_lanes}")]
+    InvalidLanes { lanes: usize, usual_lanes: usize },
     #[error("it names {count} preparations, and a server keeps {max_count}")]
     TooManyPreparations { count: usize, max_count: usize },
     #[error("its rows {rows:?} leave out some of the stored rows {stored_rows:?}")]

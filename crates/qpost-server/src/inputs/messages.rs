@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use qpost_protocol::codec::hash_value;
 use qpost_protocol::poll::Nonce;
 use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::ManifestFault;
+use super::partial_correction::hash_nonces;
 
 /// What a server holds.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +53,7 @@ impl Holdings {
     /// `nonces` must be in ascending order of submission.
     pub fn new(nonces: &[(SubmissionId, Nonce)], is_supplied: bool, refuted: SubmissionSet) -> Self {
         let inputs = nonces.iter().map(|&(id, _)| id).collect();
-        Self { inputs, is_supplied, refuted, nonce_digest: hash_value("input nonces", &nonces) }
+        Self { inputs, is_supplied, refuted, nonce_digest: hash_nonces(nonces) }
     }
 
     /// Refuses a manifest that names `own_id` among `dealers` with another `nonce_digest`. The first reshare opens
@@ -86,6 +86,6 @@ pub struct Selection {
     pub holders: ServerSet,
     /// The holders that deal first, which lack no input. Without any, the attempt starts with a correction.
     pub dealers: ServerSet,
-    /// The [`Holdings::nonce_digest`] of every dealer.
+    /// The [`Holdings::nonce_digest`] of every dealer, unless [`select_partial_dealers`](super::select_partial_dealers) chose them.
     pub nonce_digest: Digest,
 }

@@ -5,7 +5,7 @@ use qpost_protocol::parameters::{get_healthy_quorum, get_receiver_quorum, is_out
 use qpost_protocol::{Round, ServerSet};
 use serde::Serialize;
 
-use crate::attempt::{Attempt, AttemptSession, Manifest};
+use crate::attempt::{Attempt, AttemptSession, Manifest, Roles};
 use crate::inputs::ManifestFault;
 
 /// The rounds for which the attempts after a commit with two failures expect them again.
@@ -52,6 +52,14 @@ pub fn check_participants(attempt: &Attempt<'_>, participants: &ServerSet) -> Re
 /// Returns whether a shuffle has wide lanes if its own participants suffice.
 pub fn allows_wide_shuffle(attempt: &Attempt<'_>) -> bool {
     attempt.get_agreed_state().allows_wide_lanes(attempt.id.round, attempt.id.index.into())
+}
+
+/// Returns the lanes that [`start_session`] returns for a manifest with `roles`, and whether they are wide.
+pub fn predict_lanes(attempt: &Attempt<'_>, roles: &Roles, allows_wide_lanes: bool) -> (Lanes, bool) {
+    match attempt.fit_wide_lanes(roles).filter(|_| allows_wide_lanes) {
+        Some(wide) => (wide.lanes, true),
+        None => (choose_lanes(attempt, roles.participants.len()), false),
+    }
 }
 
 /// Returns the session and its lanes. They are wide if `allows_wide_lanes`, and `manifest` has the spare servers.

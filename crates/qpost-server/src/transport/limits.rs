@@ -65,6 +65,11 @@ pub fn get_max_cell_count(state: &LedgerState) -> usize {
     NetworkSizes::from_state(state).get_attempt_bounds().cell_count
 }
 
+/// Returns the bytes of shares in the longest dealing of the largest shuffle on `state`.
+pub fn get_max_dealing_bytes(state: &LedgerState) -> usize {
+    NetworkSizes::from_state(state).get_attempt_bounds().get_shuffle_bytes()
+}
+
 /// The values of the ledger's state on which the sizes of messages depend.
 #[derive(Debug)]
 struct NetworkSizes<'a> {

@@ -4,23 +4,26 @@ use std::collections::BTreeMap;
 
 use qpost_field::Fp;
 use qpost_mpc::{Preparation, PreparationId, PreparedShuffle, Rejections, shuffle_cells};
+use qpost_protocol::ServerId;
 use qpost_protocol::parameters::get_commit_quorum;
-use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::Rounds;
 use super::destination::{AttemptResult, build_result};
 use super::mailboxes::{HeldMailboxes, MailboxPlan, MailboxReport};
 use super::manifest::{
-    Submissions, build_input_groups, check_submissions, classify_submissions, compare_submissions, describe_holdings,
-    remove_duplicates, select_submissions,
+    IncompleteSubmissions, Submissions, build_input_groups, check_submissions, classify_submissions,
+    compare_submissions, describe_holdings, limit_corrections, remove_duplicates, select_submissions,
 };
+use super::workload::{Workload, cut_submissions};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
-use crate::entry::reconstruct_forwarded_pieces;
+use crate::entry::{HeldShares, reconstruct_forwarded_pieces};
 use crate::inputs::{InputManifest, InputReport, ManifestFault};
 use crate::ledger::LedgerView;
-use crate::pipelines::lanes::{allows_wide_shuffle, check_participants, count_awaited_servers, start_session};
+use crate::pipelines::lanes::{
+    allows_wide_shuffle, check_participants, count_awaited_servers, predict_lanes, start_session,
+};
 use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 
 /// What a server holds besides submissions.
@@ -33,8 +36,8 @@ struct ReportDetails {
 /// The leader's choice besides the submissions.
 #[derive(Serialize, Deserialize)]
 struct ManifestDetails {
-    /// Each preparation and its holders.
-    preparations: Vec<(PreparationId, ServerSet)>,
+    workload: Workload,
+    incomplete: IncompleteSubmissions,
     mailboxes: MailboxPlan,
 }
 
@@ -48,15 +51,20 @@ fn list_cell_ids(submissions: &Submissions, Rejections { invalid, cell_ids, .. }
 fn select_inputs(
     attempt: &Attempt<'_>,
     reports: &BTreeMap<ServerId, InputReport<ReportDetails>>,
+    held: &HeldShares,
 ) -> InputManifest<ManifestDetails> {
-    let selections = select_submissions(attempt, reports);
-    let submission_count = selections.values().map(|selection| selection.inputs.len()).sum();
-    let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
-    let has_wide_lanes = allows_wide_shuffle(attempt) && attempt.expects_wide_lanes(reports);
-    let preparations = select_preparations(attempt, pools, submission_count, has_wide_lanes);
+    let (roles, pending) = (attempt.select_roles(reports), select_submissions(attempt, reports));
+    let (lanes, has_wide_lanes) = predict_lanes(attempt, roles, allows_wide_shuffle(attempt));
+    let select_preparations = |submission_count| {
+        let pools = reports.iter().map(|(&id, report)| (id, &report.details.preparations));
+        select_preparations(attempt, pools, submission_count, has_wide_lanes)
+    };
+    let workload = Workload::choose(attempt, roles, (lanes, has_wide_lanes), &pending, select_preparations);
+    let mut selections = cut_submissions(&pending, workload.last_round);
+    let incomplete = limit_corrections(attempt, &mut selections, reports, held);
     let mailbox_reports = reports.iter().map(|(&id, report)| (id, &report.details.mailboxes));
     let mailboxes = MailboxPlan::from_reports(attempt, &mailbox_reports.collect());
-    InputManifest { selections, details: ManifestDetails { preparations, mailboxes } }
+    InputManifest { selections, details: ManifestDetails { workload, incomplete, mailboxes } }
 }
 
 pub async fn run_shuffle(
@@ -82,18 +90,23 @@ pub async fn run_shuffle(
     };
     let report = InputReport { holdings: describe_holdings(attempt, &rounds.entry, &reconstructed), details };
     let are_sufficient = |reports: &BTreeMap<_, _>| reports.len() >= count_awaited_servers(attempt);
-    let manifest =
-        attempt.agree_on_manifest(&report, are_sufficient, |reports| Ok(select_inputs(attempt, reports))).await?;
+    let select_inputs = |reports: &_| Ok(select_inputs(attempt, reports, &reconstructed.held));
+    let manifest = attempt.agree_on_manifest(&report, are_sufficient, select_inputs).await?;
     let (participants, submissions) = (&manifest.participants, &manifest.inputs.selections);
-    let ManifestDetails { preparations, mailboxes } = &manifest.inputs.details;
+    let ManifestDetails { workload, incomplete, mailboxes } = &manifest.inputs.details;
+    let (preparations, own_inputs) = (&workload.preparations, (&report.holdings, &reconstructed.held));
     check_participants(attempt, participants)
-        .and_then(|()| check_submissions(attempt, participants, submissions, &report.holdings))
+        .and_then(|()| check_submissions(attempt, participants, (submissions, incomplete), own_inputs))
+        .and_then(|()| workload.check_last_round(attempt, submissions))
         .map_err(|reason| manifest.describe_refusal(reason))?;
     if preparations.len() > MAX_POOL_SIZE {
         let fault = ManifestFault::TooManyPreparations { count: preparations.len(), max_count: MAX_POOL_SIZE };
         return Err(manifest.describe_refusal(fault));
     }
-    let comparisons = compare_submissions(attempt, submissions, &report.holdings);
+    let (usual_lanes, has_wide_lanes) = predict_lanes(attempt, &manifest.get_roles(), allows_wide_shuffle(attempt));
+    let lanes = (workload.derive_lanes(attempt, &manifest.get_roles(), (usual_lanes, has_wide_lanes), submissions))
+        .map_err(|reason| manifest.describe_refusal(reason))?;
+    let comparisons = compare_submissions(attempt, (submissions, workload.last_round), &report.holdings);
     let submissions = &remove_duplicates(submissions.clone());
     let mut destination = mailboxes.build_destination(attempt, participants, &mut held_mailboxes)?;
     #[cfg(feature = "lab")]
@@ -101,7 +114,7 @@ pub async fn run_shuffle(
         .context
         .observer
         .observe_inputs(&Vec::from_iter(submissions.values().flat_map(|selection| selection.inputs.iter())));
-    let groups = build_input_groups(attempt, submissions, &report.holdings, reconstructed.held);
+    let groups = build_input_groups(attempt, (submissions, incomplete), &report.holdings, reconstructed.held);
     let serial = preparations.last().map_or(0, |(id, _)| id.serial);
     let find_shares = |id| pool.iter().find(|own| own.get_id() == id).cloned();
     let preparations = Vec::from_iter(preparations.iter().cloned().map(|(id, holders)| PreparedShuffle {
@@ -111,9 +124,10 @@ pub async fn run_shuffle(
     }));
 
     let _inline_preparation = preparations.is_empty().then(|| rounds.preparations.start_inline_preparation());
-    tracing::debug!(round, preparation_count = preparations.len(), "manifest accepted");
+    let (last_round, preparation_count) = (workload.last_round, preparations.len());
+    tracing::debug!(round, last_round, preparation_count, lanes.product, "manifest accepted");
     rounds.context.report_phase(round, Phase::Shuffle);
-    let (mut session, lanes) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
+    let (mut session, _) = start_session(attempt, &manifest, allows_wide_shuffle(attempt));
     // The bodies have at least one lane.
     let min_commit_quorum = get_commit_quorum(
         attempt.get_agreed_state().members.len(),
@@ -126,7 +140,9 @@ pub async fn run_shuffle(
     destination.keeps_mailboxes = allows_wide_shuffle(attempt)
         && attempt.find_wide_lanes(&manifest).is_some_and(|wide| wide.keeps_mailboxes(round, holder_count));
     let shuffle = async {
-        mailboxes.recover_commit((rounds, state), (&mut session, lanes), held_mailboxes, &mut destination).await?;
+        mailboxes
+            .recover_commit((rounds, state), (&mut session, usual_lanes), held_mailboxes, &mut destination)
+            .await?;
         Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?)
     };
     let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;
@@ -137,7 +153,7 @@ pub async fn run_shuffle(
     build_result(
         attempt,
         &manifest,
-        (round, accepted, rejected),
+        (last_round, accepted, rejected),
         cell_ids,
         serial,
         (output, mailboxes.partition.has_few_holders),

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::InputGroup;
+use qpost_protocol::poll::Nonce;
 use qpost_protocol::submission::CellShare;
-use qpost_protocol::{ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientSet, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use crate::attempt::Attempt;
 use crate::entry::{Entry, HeldShares, ReconstructedShares};
-use crate::inputs::{Holdings, InputComparison, InputReport, ManifestFault, Selection, iter_holdings, select_inputs};
+use crate::inputs::{
+    Holdings, InputComparison, InputReport, ManifestFault, Selection, compute_nonce_digest, iter_holdings,
+    select_inputs, select_partial_dealers,
+};
 use crate::ledger::LedgerState;
 use crate::pipelines::lanes::count_awaited_servers;
 
@@ -16,6 +20,16 @@ use crate::pipelines::lanes::count_awaited_servers;
 pub type EpochHoldings = BTreeMap<u64, Holdings>;
 /// The submissions of a manifest, by epoch.
 pub type Submissions = BTreeMap<u64, Selection>;
+/// The submissions that are corrected before the dealers deal, for each epoch whose dealers may lack some.
+pub type IncompleteSubmissions = BTreeMap<u64, SubmissionSet>;
+
+pub fn count_submissions(submissions: &Submissions) -> usize {
+    submissions.values().map(|selection| selection.inputs.len()).sum()
+}
+
+fn find_nonce(held: &HeldShares, epoch: u64, id: SubmissionId) -> Option<Nonce> {
+    Some(held.get(&epoch)?.get(&id)?.nonce)
+}
 
 /// Returns whether a commit of a later round has passed over the pending submission `id`.
 fn is_overdue(state: &LedgerState, id: SubmissionId) -> bool {
@@ -49,12 +63,30 @@ pub fn select_submissions<Details>(
     inputs.collect()
 }
 
+/// Finds dealers for those of `submissions` that have none, by comparing `reports` with the leader's `held` shares.
+pub fn limit_corrections<Details>(
+    attempt: &Attempt<'_>,
+    submissions: &mut Submissions,
+    reports: &BTreeMap<ServerId, InputReport<Details>>,
+    held: &HeldShares,
+) -> IncompleteSubmissions {
+    let selections = submissions.iter_mut().filter(|(_, selection)| selection.dealers.is_empty());
+    let incomplete = selections.filter_map(|(&number, selection)| {
+        let quorum = attempt.get_input_quorum(attempt.state.get_input_quorum(attempt.state.find_open_epoch(number)?));
+        let holdings = Vec::from_iter(iter_holdings(reports, number));
+        let incomplete = select_partial_dealers(selection, &holdings, quorum, |id| find_nonce(held, number, id))?;
+        selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
+        Some((number, incomplete))
+    });
+    incomplete.collect()
+}
+
 /// Refuses a manifest that replays a submission, or whose dealers cannot reshare its submissions.
 pub fn check_submissions(
     attempt: &Attempt<'_>,
     participants: &ServerSet,
-    submissions: &Submissions,
-    report: &EpochHoldings,
+    (submissions, incomplete): (&Submissions, &IncompleteSubmissions),
+    (report, held): (&EpochHoldings, &HeldShares),
 ) -> Result<(), ManifestFault> {
     let (state, window) = (attempt.state, attempt.state.get_submission_window(attempt.id.round));
     for (&number, Selection { inputs, holders, dealers, nonce_digest, .. }) in submissions {
@@ -84,15 +116,32 @@ pub fn check_submissions(
         {
             return Err(ManifestFault::NotForwarded(number));
         }
-        report.get(&number).map_or(Ok(()), |held| held.check_dealers(attempt.context.id, dealers, *nonce_digest))?;
+        let own_digest = match incomplete.get(&number) {
+            Some(incomplete) => compute_nonce_digest(&inputs.difference(incomplete), |id| find_nonce(held, number, id)),
+            None => report.get(&number).map(|held| held.nonce_digest),
+        };
+        // The first reshare opens syndromes, which would reveal the difference of two sharings of one input.
+        if dealers.contains(attempt.context.id) && own_digest != Some(*nonce_digest) {
+            return Err(ManifestFault::WrongNonces { dealer_count: dealers.len() });
+        }
     }
     Ok(())
 }
 
-/// Compares each epoch's submissions in `manifest` with those in this server's `report`.
+/// Removes the submissions after `last_round` from those that `comparisons` expect, but for one of each client that has no
+/// other in the attempt. A leader therefore cannot shuffle an old round without the clients that are online now.
+fn excuse_deferred_rounds(comparisons: &mut [InputComparison], last_round: Round) {
+    let ids = comparisons.iter().flat_map(|each| each.selected.iter().chain(each.expected.iter()));
+    let mut counted_clients = ClientSet::from_iter(ids.filter(|id| id.round <= last_round).map(|id| id.client));
+    for InputComparison { expected, .. } in comparisons.iter_mut().rev() {
+        *expected = expected.iter().filter(|id| id.round <= last_round || counted_clients.insert(id.client)).collect();
+    }
+}
+
+/// Compares each epoch's `submissions` of a manifest, which covers the rounds up to `last_round`, with this server's `report`.
 pub fn compare_submissions(
     attempt: &Attempt<'_>,
-    submissions: &Submissions,
+    (submissions, last_round): (&Submissions, Round),
     report: &EpochHoldings,
 ) -> Vec<InputComparison> {
     let state = attempt.state;
@@ -109,7 +158,9 @@ pub fn compare_submissions(
         let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
         Some(InputComparison { group: epoch.number, expected, quorum, overdue, selected, missing })
     });
-    comparisons.collect()
+    let mut comparisons = Vec::from_iter(comparisons);
+    excuse_deferred_rounds(&mut comparisons, last_round);
+    comparisons
 }
 
 /// Keeps only the first cell of a client and round. Copies of a client can submit in two epochs, and their entries would have
@@ -126,7 +177,7 @@ pub fn remove_duplicates(mut submissions: Submissions) -> Submissions {
 /// `inputs` must have passed [`check_submissions`].
 pub fn build_input_groups(
     attempt: &Attempt<'_>,
-    inputs: &Submissions,
+    (inputs, incomplete): (&Submissions, &IncompleteSubmissions),
     report: &EpochHoldings,
     mut held: HeldShares,
 ) -> Vec<InputGroup> {
@@ -136,8 +187,10 @@ pub fn build_input_groups(
         let is_refuted = |id| report.get(&number).is_some_and(|held| held.refuted.contains(id));
         let get_nonce = |id| held.as_ref()?.get(&id).map(|share| share.nonce);
         let nonces = inputs.iter().map(|id| get_nonce(id).unwrap_or_default()).collect();
+        let is_incomplete = |id| incomplete.get(&number).is_some_and(|incomplete| incomplete.contains(id));
         Some(InputGroup {
             dealers: dealers.clone(),
+            incomplete: inputs.iter().zip(0..).filter(|&(id, _)| is_incomplete(id)).map(|(_, index)| index).collect(),
             holders: holders.clone(),
             lanes: epoch.input_lanes,
             threshold: epoch.threshold,
@@ -185,6 +238,21 @@ mod tests {
     fn unproven_submission_is_neither_accepted_nor_rejected() {
         let inputs = Submissions::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
         assert_eq!(classify_submissions(&inputs, &[1, 2], &[1]), (create_set(&[0]), create_set(&[2])));
+    }
+
+    #[test]
+    fn deferred_rounds_are_excused_unless_they_have_other_clients_than_the_covered_ones() {
+        let list_ids =
+            |round, client_count| (0..client_count).map(move |client| SubmissionId { round, client: ClientId(client) });
+        let find_fault = |covered_count| {
+            let selected = SubmissionSet::from_iter(list_ids(5, covered_count));
+            let expected = selected.iter().chain(list_ids(6, 100)).chain(list_ids(7, 100)).collect();
+            let mut comparisons = [InputComparison { expected, selected, ..Default::default() }];
+            excuse_deferred_rounds(&mut comparisons, 5);
+            crate::inputs::find_objection(&comparisons)
+        };
+        let describe_fault = |omitted_count| Some(ManifestFault::OmittedInputs { omitted_count, expected_count: 100 });
+        assert_eq!([100, 90, 89, 1].map(find_fault), [None, None, describe_fault(11), describe_fault(99)]);
     }
 
     #[test]

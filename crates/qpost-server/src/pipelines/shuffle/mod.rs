@@ -7,6 +7,7 @@ mod manifest;
 mod partition;
 mod recovery;
 mod released;
+mod workload;
 
 use std::sync::Arc;
 

@@ -1,0 +1,193 @@
+//! The rounds that an attempt covers, and its product lanes. The leader chooses both for the announced links.
+//!
+//! An attempt covers the pending submissions up to its *last round*, which its result names as the committed round. Later rounds
+//! are *deferred*: no commit has omitted them, and the next attempt follows at once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use qpost_mpc::cost::ShuffleSize;
+use qpost_mpc::{Lanes, PreparationId};
+use qpost_protocol::code::Code;
+use qpost_protocol::{ClientSet, Round, ServerSet};
+use serde::{Deserialize, Serialize};
+
+use super::manifest::{Submissions, count_submissions};
+use crate::attempt::{Attempt, Roles};
+use crate::inputs::ManifestFault;
+use crate::ledger::LedgerState;
+use crate::transport::get_max_dealing_bytes;
+
+/// An attempt may take the round divided by this for its transfers.
+const TIME_BUDGET_DIVISOR: u32 = 2;
+/// It may also exceed the time of the smallest attempt by that time divided by this. Most bytes are then those of the
+/// mailboxes, which a further commit would send again.
+const MIN_SAVING_DIVISOR: u32 = 4;
+/// The clients with only deferred submissions may number the covered submissions divided by this. Servers count them as omitted.
+const UNCOVERED_CLIENT_DIVISOR: usize = 40;
+/// The most last rounds that a leader evaluates besides the attempt's own.
+const MAX_EARLIER_CHOICES: usize = 4;
+
+/// Each preparation of an attempt, and its holders.
+pub type PreparationHolders = Vec<(PreparationId, ServerSet)>;
+
+/// The leader's choice.
+#[derive(Serialize, Deserialize)]
+pub struct Workload {
+    pub last_round: Round,
+    /// The lanes of products, which have no effect on the threshold, on stored lanes or on holder quorums.
+    pub product_lanes: usize,
+    pub preparations: PreparationHolders,
+}
+
+/// Returns the submissions up to `last_round`.
+pub fn cut_submissions(submissions: &Submissions, last_round: Round) -> Submissions {
+    let mut covered = submissions.clone();
+    covered.values_mut().for_each(|selection| selection.inputs.retain_rounds(|round| round <= last_round));
+    covered.retain(|_, selection| !selection.inputs.is_empty());
+    covered
+}
+
+fn collect_clients(submissions: &Submissions) -> ClientSet {
+    submissions.values().flat_map(|selection| selection.inputs.iter()).map(|id| id.client).collect()
+}
+
+/// Returns the possible last rounds of an attempt of `round` in ascending order. The latest is `round`. Each follows
+/// `committed_round`, and covers a submission of nearly every client in `submissions`.
+fn list_last_rounds(submissions: &Submissions, committed_round: Option<Round>, round: Round) -> Vec<Round> {
+    let rounds = submissions.values().flat_map(|selection| selection.inputs.iter_rounds()).map(|(round, _)| round);
+    let mut rounds = BTreeSet::from_iter(rounds);
+    // The newest submissions belong to `round`, even if they are older.
+    rounds.pop_last();
+    let client_count = collect_clients(submissions).len();
+    let covers_clients = |&last_round: &Round| {
+        let covered = cut_submissions(submissions, last_round);
+        client_count - collect_clients(&covered).len() <= count_submissions(&covered) / UNCOVERED_CLIENT_DIVISOR
+    };
+    let earlier_rounds = rounds.into_iter().filter(|&earlier| Some(earlier) > committed_round).filter(covers_clients);
+    earlier_rounds.take(MAX_EARLIER_CHOICES).chain([round]).collect()
+}
+
+/// Returns the last of `choices` whose time is within the budget. They are in ascending order of their rounds.
+fn select_within_budget<T>(choices: Vec<(T, Duration)>, round_duration: Duration) -> Option<T> {
+    let min_time = choices.iter().map(|&(_, time)| time).min()?;
+    let budget = (round_duration / TIME_BUDGET_DIVISOR).max(min_time.saturating_add(min_time / MIN_SAVING_DIVISOR));
+    choices.into_iter().rfind(|&(_, time)| time <= budget).map(|(choice, _)| choice)
+}
+
+/// Wide lanes need no slow dealer, and in a robust attempt they deal whatever the lanes are.
+fn allows_fewer_lanes(roles: &Roles, are_wide: bool) -> bool {
+    !are_wide && !roles.is_robust
+}
+
+fn describe_size(
+    state: &LedgerState,
+    participant_count: usize,
+    submissions: &Submissions,
+    preparations: &PreparationHolders,
+) -> ShuffleSize {
+    let client_capacity = state.get_parameters().client_capacity;
+    // The shuffle fails at once with an invalid preparation.
+    let preparations =
+        preparations.iter().map(|&(id, _)| id).filter(|id| id.is_valid(client_capacity, state.threshold));
+    let epochs = submissions.keys().filter_map(|&number| state.find_open_epoch(number));
+    ShuffleSize {
+        participant_count,
+        threshold: state.threshold,
+        cell_count: count_submissions(submissions),
+        client_capacity,
+        input_lanes: epochs.map(|epoch| epoch.input_lanes).collect(),
+        preparations: preparations.collect(),
+        code: Code::from_lanes(state.codes.polled_lanes),
+    }
+}
+
+impl Workload {
+    /// Returns the workload of `attempt` for the leader's `submissions`. `select_preparations` gets a number of submissions.
+    pub fn choose(
+        attempt: &Attempt<'_>,
+        roles: &Roles,
+        (usual_lanes, are_wide): (Lanes, bool),
+        submissions: &Submissions,
+        select_preparations: impl Fn(usize) -> PreparationHolders,
+    ) -> Self {
+        let (state, rates) = (attempt.state, &attempt.collect_link_rates(roles));
+        let max_dealing_bytes = if allows_fewer_lanes(roles, are_wide) { get_max_dealing_bytes(state) } else { 0 };
+        let evaluate_round = |last_round| {
+            let covered = cut_submissions(submissions, last_round);
+            let preparations = select_preparations(count_submissions(&covered));
+            let size = describe_size(state, roles.participants.len(), &covered, &preparations);
+            let (product_lanes, time) = size.choose_product_lanes(usual_lanes, rates, max_dealing_bytes);
+            tracing::debug!(last_round, size.cell_count, product_lanes, ?time, "predicted a shuffle's transfers");
+            (Self { last_round, product_lanes, preparations }, time)
+        };
+        let last_rounds = list_last_rounds(submissions, state.get_last_sealed_round(), attempt.id.round);
+        let choices = last_rounds.into_iter().map(evaluate_round).collect();
+        select_within_budget(choices, attempt.context.parameters.get_round_duration())
+            .expect("the attempt's own round is a choice")
+    }
+
+    /// Refuses a last round that is committed or in the future, or that `submissions` exceed.
+    pub fn check_last_round(&self, attempt: &Attempt<'_>, submissions: &Submissions) -> Result<(), ManifestFault> {
+        let (last_round, mut selections) = (self.last_round, submissions.values());
+        let is_valid = last_round <= attempt.id.round
+            && Some(last_round) > attempt.state.get_last_sealed_round()
+            && selections.all(|selection| selection.inputs.iter_rounds().all(|(round, _)| round <= last_round));
+        if is_valid { Ok(()) } else { Err(ManifestFault::InvalidLastRound(last_round)) }
+    }
+
+    /// Returns the lanes of the attempt, unless the leader has chosen some that are not allowed.
+    pub fn derive_lanes(
+        &self,
+        attempt: &Attempt<'_>,
+        roles: &Roles,
+        (usual_lanes, are_wide): (Lanes, bool),
+        submissions: &Submissions,
+    ) -> Result<Lanes, ManifestFault> {
+        let (state, lanes) = (attempt.get_agreed_state(), Lanes { product: self.product_lanes, ..usual_lanes });
+        let is_allowed = || {
+            let size = describe_size(state, roles.participants.len(), submissions, &self.preparations);
+            allows_fewer_lanes(roles, are_wide)
+                && size.allows_product_lanes(usual_lanes, lanes.product, get_max_dealing_bytes(state))
+        };
+        match lanes == usual_lanes || is_allowed() {
+            true => Ok(lanes),
+            false => Err(ManifestFault::InvalidLanes { lanes: lanes.product, usual_lanes: usual_lanes.product }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use qpost_protocol::{ClientId, SubmissionId};
+
+    use super::*;
+    use crate::inputs::Selection;
+
+    fn create_submissions(rounds: &[(Round, Range<u32>)]) -> Submissions {
+        let ids = rounds.iter().flat_map(|(round, clients)| {
+            clients.clone().map(|client| SubmissionId { round: *round, client: ClientId(client) })
+        });
+        Submissions::from([(0, Selection { inputs: ids.collect(), ..Selection::default() })])
+    }
+
+    #[test]
+    fn last_round_is_uncommitted_and_covers_nearly_all_clients() {
+        let submissions = create_submissions(&[(3, 0..100), (5, 0..1), (6, 0..99), (7, 0..100), (8, 0..100)]);
+        assert_eq!(list_last_rounds(&submissions, Some(4), 9), [5, 6, 7, 9]);
+        let submissions = create_submissions(&[(5, 0..1), (6, 0..97), (7, 0..98), (8, 0..100)]);
+        assert_eq!(list_last_rounds(&submissions, Some(4), 8), [7, 8]);
+        assert_eq!(list_last_rounds(&Submissions::new(), None, 8), [8]);
+    }
+
+    #[test]
+    fn attempt_covers_the_rounds_that_take_half_a_round_or_little_more_than_the_fewest() {
+        let select_index = |seconds: [u64; 3]| {
+            select_within_budget((0..).zip(seconds.map(Duration::from_secs)).collect(), Duration::from_secs(60))
+        };
+        let indices = [[10, 20, 30], [15, 30, 45], [40, 80, 120], [40, 50, 60], [90, 95, 100]].map(select_index);
+        assert_eq!(indices, [2, 1, 0, 1, 2].map(Some));
+    }
+}
