@@ -49,7 +49,7 @@ pub(crate) fn is_directory_locked(directory: &Path) -> bool {
 
 /// Returns the real environment of `directory`, which is created if it is absent.
 pub fn open_environment(directory: &Path) -> Result<Environment, AdminError> {
-    Environment::from_directory(directory).with_path("open directory", directory)
+    qpost_runtime::open_directory_environment(directory).with_path("open directory", directory)
 }
 
 /// Returns the content of `path`, or `None` if it does not exist.

@@ -198,7 +198,7 @@ pub fn provision_selected_directories(
     let organizer = open_environment(&layout.get_organizer_directory())?;
     let open_host = |is_selected: bool, directory: PathBuf| match is_selected {
         true => open_environment(&directory),
-        false => Ok(Environment::from_disk(Arc::new(MemoryDisk::default()))),
+        false => Ok(qpost_runtime::create_system_environment(Arc::new(MemoryDisk::default()))),
     };
     let servers = map_in_parallel(server_addresses.len(), options.thread_count, |index| {
         let environment = open_host(is_server_selected(index), layout.get_server_directory(index))?;

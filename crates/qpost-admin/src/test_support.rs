@@ -15,7 +15,7 @@ pub fn create_proptest_config() -> Config {
 }
 
 pub fn create_memory_environment() -> Environment {
-    Environment::from_disk(Arc::new(MemoryDisk::new()))
+    qpost_runtime::create_system_environment(Arc::new(MemoryDisk::new()))
 }
 
 pub fn create_healthy_status() -> ServerStatus {

@@ -77,7 +77,7 @@ pub fn parse_proxy_address(address: &str) -> Result<String, &'static str> {
 pub fn record_pending_proxy(directory: &Path) {
     // The identity file can be a link to a drive that is not mounted.
     if directory.join(IDENTITY_FILE).symlink_metadata().is_ok() {
-        let _ = Environment::from_directory(directory)
+        let _ = qpost_runtime::open_directory_environment(directory)
             .and_then(|environment| environment.disk.replace_file(PENDING_PROXY_FILE, &[]));
     }
 }

@@ -65,7 +65,7 @@ pub fn open_environment(directory: &Path) -> Result<Environment> {
     if !path.try_exists().map_err(|error| add_path(error, &path))? {
         return Err(KeystoreError::NotInitialized.into());
     }
-    Ok(Environment::from_directory(directory)?)
+    Ok(qpost_runtime::open_directory_environment(directory)?)
 }
 
 /// Returns the environment in which the identity of the client in `directory` is replaced. It follows a symbolic link,

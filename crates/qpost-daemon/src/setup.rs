@@ -106,7 +106,7 @@ fn read_status(directory: &Path, environment: &Environment, error: Option<Daemon
 
 /// Creates the client unless it exists, and unlocks it. Blocks.
 fn unlock_client(directory: &Path, parse_invitation: InvitationParser, request: StartRequest) -> Result<DaemonOptions> {
-    let environment = Environment::from_directory(directory)?;
+    let environment = qpost_runtime::open_directory_environment(directory)?;
     let status = read_status(directory, &environment, None);
     let refuse_input = |message| DaemonError::Refused { status: StatusCode::BAD_REQUEST.as_u16(), message };
     let socks5_address = match &request.proxy {
@@ -150,7 +150,7 @@ pub async fn run_with_setup_page(
     open_link: impl FnOnce(&str),
     shutdown: impl Future<Output = ()> + Send,
 ) -> Result<()> {
-    let (environment, shutdown) = (Environment::from_directory(directory)?, shutdown.shared());
+    let (environment, shutdown) = (qpost_runtime::open_directory_environment(directory)?, shutdown.shared());
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let (address, key) = (listener.local_addr()?, Secret::generate(&mut environment.entropy.create_rng()));
     open_link(&format!("http://{address}/setup.html#{}", hex::encode(key.expose_bytes())));

@@ -24,7 +24,7 @@ pub fn create_client(environment: &Environment, index: u32) -> ClientAdmission {
 
 fn create_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
-    let environment = Environment::from_directory(directory.path()).unwrap();
+    let environment = qpost_runtime::open_directory_environment(directory.path()).unwrap();
     environment.disk.replace_file(DIRECTORY_FILE, &encode_directory(&[create_client(&environment, 0)])).unwrap();
     directory
 }
@@ -184,7 +184,7 @@ fn client_that_may_have_had_a_proxy_runs_only_with_an_explicit_choice() {
     let (original, restored, copied) = (create_directory(), TempDir::new().unwrap(), TempDir::new().unwrap());
     start_and_stop_daemon(&original, false).unwrap();
     let backup = LocalClient::new(original.path()).create_backup().unwrap();
-    let environment = Environment::from_directory(restored.path()).unwrap();
+    let environment = qpost_runtime::open_directory_environment(restored.path()).unwrap();
     qpost_client::restore_backup(&environment, &backup, qpost_client::Passphrase::refuse_request).unwrap();
     std::fs::copy(original.path().join(IDENTITY_FILE), copied.path().join(IDENTITY_FILE)).unwrap();
     for name in ["messages.redb", "conversations.key"] {

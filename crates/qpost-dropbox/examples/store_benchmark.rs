@@ -10,7 +10,6 @@ use qpost_dropbox::Dropbox;
 use qpost_field::Prf;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::COLUMN_COUNT;
-use qpost_runtime::Environment;
 
 const REPEAT_COUNT: usize = 5;
 /// The rows of one round of 5,000 clients.
@@ -30,7 +29,7 @@ fn report_durations<E>(name: &str, mut operation: impl FnMut() -> Result<(), E>)
 fn main() -> Result<(), Box<dyn Error>> {
     let row_count: u64 = std::env::args().nth(1).map_or(Ok(500_000), |argument| argument.parse())?;
     let directory = tempfile::tempdir()?;
-    let environment = Environment::from_directory(directory.path())?;
+    let environment = qpost_runtime::open_directory_environment(directory.path())?;
     let code = Code::from_membership(500, 100);
     let round_elements = Prf::new(&[0; 32], b"").take_elements(ROUND_ROWS as usize * code.get_row_elements());
 

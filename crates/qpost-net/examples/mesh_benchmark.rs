@@ -15,7 +15,7 @@ use qpost_net::{Credentials, Mesh, Traffic, connect};
 use qpost_protocol::ServerId;
 use qpost_protocol::admission::Endpoint;
 use qpost_protocol::keys::{ExchangeSecret, Secret, VerifyingKey};
-use qpost_runtime::{Environment, MemoryDisk};
+use qpost_runtime::MemoryDisk;
 use tokio::sync::{Semaphore, mpsc};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -34,7 +34,7 @@ fn main() -> Result<()> {
 }
 
 fn run_parent(server_count: usize) -> Result<()> {
-    let _raises_descriptor_limit = Environment::from_disk(Arc::new(MemoryDisk::new()));
+    let _raises_descriptor_limit = qpost_runtime::create_system_environment(Arc::new(MemoryDisk::new()));
     let mut children = Vec::new();
     for index in 0..server_count {
         let mut command = Command::new(std::env::current_exe()?);
@@ -80,7 +80,8 @@ async fn run_child(index: u16, connection_count: usize, step_count: usize, paylo
         std::io::stdin().lines().map_while(|line| line.ok()).for_each(|line| drop(line_sender.send(line)));
         std::process::exit(0);
     });
-    let (environment, credentials) = (Environment::from_disk(Arc::new(MemoryDisk::new())), create_credentials(index));
+    let (environment, credentials) =
+        (qpost_runtime::create_system_environment(Arc::new(MemoryDisk::new())), create_credentials(index));
     // The topic is the parity of the step, because a peer is at most one step ahead.
     let arrivals = Arc::new([Semaphore::new(0), Semaphore::new(0)]);
     let handler_arrivals = arrivals.clone();

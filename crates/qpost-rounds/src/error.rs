@@ -35,7 +35,7 @@ impl RoundsError {
     /// Converts the `error` of a read of the file `name`. A bad sector is damage.
     pub(crate) fn from_read(name: &'static str, error: io::Error) -> Self {
         // The disk keeps only the kind, which EIO shares with a file system's own checksum errors.
-        match error.kind() == qpost_runtime::platform::create_sector_error().kind() {
+        match error.kind() == qpost_runtime::create_sector_error().kind() {
             true => Self::Damaged { name, cause: DecodeError::BadSector },
             false => Self::Io(error),
         }

@@ -13,7 +13,7 @@ use qpost_net::{Connection, Credentials, NetError, Traffic};
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::codec::encode;
 use qpost_protocol::wire::{Hello, Refusal};
-use qpost_runtime::{Clock, Environment, Rng, Socks5Sockets};
+use qpost_runtime::{Clock, Environment, Rng};
 use tokio::sync::{mpsc, watch};
 
 use crate::builder::Builder;
@@ -165,7 +165,7 @@ impl RoundTasks {
         let (identity, mut environment) = (&rounds.identity, rounds.environment.clone());
         let local_start_millis = environment.clock.get_unix_millis();
         if let Some(proxy_address) = proxy_address {
-            environment.sockets = Arc::new(Socks5Sockets { proxy_address });
+            environment.sockets = environment.sockets.create_proxy_sockets(proxy_address);
         }
         let builder = match rounds.builder.get() {
             Some(builder) => builder,

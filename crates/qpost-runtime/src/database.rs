@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn open_database_is_locked() {
         let directory = tempfile::tempdir().unwrap();
-        let environment = Environment::from_directory(directory.path()).unwrap();
+        let environment = crate::open_directory_environment(directory.path()).unwrap();
         let database = open_database(&environment, "database", 1 << 20).unwrap();
         assert_eq!(open_database(&environment, "database", 1 << 20).unwrap_err().kind(), io::ErrorKind::WouldBlock);
         drop(database);

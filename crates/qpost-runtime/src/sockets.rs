@@ -1,21 +1,18 @@
-//! Byte streams between hosts.
+//! TCP streams, also through a SOCKS5 proxy.
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio_socks::tcp::Socks5Stream;
 
-use crate::add_context;
+use crate::{CONNECT_TIMEOUT, Listener, Sockets, Stream, add_context};
 
-/// The timeout of the connection to one IP address.
-pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// It lets the system's resolver pass over two name servers that do not answer.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(40);
 /// The timeout of the proxy's answer. Tor gives up on a stream after the same time.
@@ -29,43 +26,6 @@ const LISTEN_BACKLOG: u32 = 16_384;
 /// `TCP_NOTSENT_LOWAT`: keeps a backlog in the application's queues, where urgent frames can overtake it.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
-
-/// The receiving half of a [`Stream`].
-pub type Reader = Box<dyn AsyncRead + Send + Sync + Unpin>;
-
-/// The sending half of a [`Stream`]. It has no buffer to flush, and dropping it ends the peer's input.
-pub type Writer = Box<dyn AsyncWrite + Send + Sync + Unpin>;
-
-/// A reliable, ordered byte stream.
-pub struct Stream {
-    /// The receiving half.
-    pub reader: Reader,
-    /// The sending half.
-    pub writer: Writer,
-}
-
-/// Opens streams. Addresses have the form `host:port`, and errors name them.
-pub trait Sockets: Send + Sync {
-    /// Connects to `address`. Each stage has its own timeout, so the caller needs none.
-    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
-
-    /// Returns one address for each host behind `address`. By default it resolves nothing, and returns `address`.
-    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
-        Box::pin(async move { Ok(vec![address.to_owned()]) })
-    }
-
-    /// Listens on `address`.
-    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
-}
-
-/// Accepts streams.
-pub trait Listener: Send {
-    /// Returns the next stream and its source. Cancel-safe. The listener stays usable after an error.
-    fn accept_stream(&mut self) -> BoxFuture<'_, io::Result<(Stream, SocketAddr)>>;
-
-    /// Returns the bound address, with the assigned port if port 0 was requested.
-    fn get_address(&self) -> io::Result<String>;
-}
 
 /// The operating system's TCP.
 pub struct TcpSockets(());
@@ -142,6 +102,10 @@ fn split_stream(stream: TcpStream) -> io::Result<Stream> {
 }
 
 impl Sockets for TcpSockets {
+    fn create_proxy_sockets(&self, proxy_address: String) -> Arc<dyn Sockets> {
+        Arc::new(Socks5Sockets { proxy_address })
+    }
+
     fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
         Box::pin(async move {
             let resolved = look_up_address(address).await;
@@ -160,7 +124,7 @@ impl Sockets for TcpSockets {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         let bind = |socket: TcpSocket, resolved| async move {
             socket.bind(resolved)?;
-            Ok(Box::new(socket.listen(LISTEN_BACKLOG)?) as Box<dyn Listener>)
+            Ok(Box::new(TcpAcceptor(socket.listen(LISTEN_BACKLOG)?)) as Box<dyn Listener>)
         };
         Box::pin(async move {
             let listener = open_socket(address, bind).await;
@@ -182,10 +146,12 @@ fn check_inbound_descriptor(stream: &TcpStream) -> io::Result<()> {
     Err(io::Error::other(format!("three quarters of the limit of {descriptor_limit} file descriptors are in use")))
 }
 
-impl Listener for TcpListener {
+struct TcpAcceptor(TcpListener);
+
+impl Listener for TcpAcceptor {
     fn accept_stream(&mut self) -> BoxFuture<'_, io::Result<(Stream, SocketAddr)>> {
         Box::pin(async move {
-            let (stream, source) = self.accept().await?;
+            let (stream, source) = self.0.accept().await?;
             #[cfg(unix)]
             check_inbound_descriptor(&stream)?;
             Ok((split_stream(stream)?, source))
@@ -193,14 +159,14 @@ impl Listener for TcpListener {
     }
 
     fn get_address(&self) -> io::Result<String> {
-        Ok(self.local_addr()?.to_string())
+        Ok(self.0.local_addr()?.to_string())
     }
 }
 
 /// TCP through a SOCKS5 proxy without authentication. The proxy resolves host names.
-pub struct Socks5Sockets {
+struct Socks5Sockets {
     /// The proxy's `host:port`.
-    pub proxy_address: String,
+    proxy_address: String,
 }
 
 impl Sockets for Socks5Sockets {
@@ -243,7 +209,7 @@ mod tests {
     #[tokio::test]
     async fn socks5_passes_the_unresolved_host_name_to_the_proxy() {
         let mut proxy = TcpSockets::with_raised_descriptor_limit().listen("127.0.0.1:0").await.unwrap();
-        let sockets = Socks5Sockets { proxy_address: proxy.get_address().unwrap() };
+        let sockets = TcpSockets::with_raised_descriptor_limit().create_proxy_sockets(proxy.get_address().unwrap());
         let mock_proxy = async {
             let (mut stream, _) = proxy.accept_stream().await.unwrap();
             stream.reader.read_exact(&mut [0; 3]).await.unwrap();

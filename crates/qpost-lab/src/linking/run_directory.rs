@@ -8,7 +8,7 @@ use qpost_admin::NetworkLayout;
 use qpost_dropbox::Dropbox;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{COLUMN_COUNT, Parameters};
-use qpost_runtime::{DirectoryDisk, Environment};
+use qpost_runtime::DirectoryDisk;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -85,7 +85,8 @@ fn read_published_cells(directory: &Path, servers: &[ServerRecord], code: Code) 
     servers.iter().for_each(|server| logs.add_log(&server.log));
     let bounds = Vec::from_iter(logs.row_counts.into_values());
     for server in 0..servers.len() {
-        let environment = Environment::from_directory(&NetworkLayout::new(directory).get_server_directory(server))?;
+        let environment =
+            qpost_runtime::open_directory_environment(&NetworkLayout::new(directory).get_server_directory(server))?;
         let store = Dropbox::open(&environment, COLUMN_COUNT)?.open_code(code);
         for rows in bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|rows| store.has_rows(rows.clone())) {
             // The logs do not say which rows are lines, so those count as bodies.

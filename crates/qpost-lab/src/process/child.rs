@@ -83,7 +83,7 @@ pub fn run_child(config: &str) -> Result<()> {
     let mut builder = qpost_runtime::create_runtime_builder();
     let table: Arc<Mutex<PartitionTable>> = Arc::default();
     let open_environment = |directory: &Path, dialer, endpoints: Arc<[Endpoint]>| {
-        let environment = Environment::from_directory(directory)?;
+        let environment = qpost_runtime::open_directory_environment(directory)?;
         let sockets = PartitionedSockets { sockets: environment.sockets, table: table.clone(), dialer, endpoints };
         io::Result::Ok(Environment { sockets: Arc::new(sockets), ..environment })
     };

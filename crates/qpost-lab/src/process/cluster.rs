@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use qpost_admin::{DirectoryLock, NetworkLayout, Organizer, lock_directory};
-use qpost_runtime::{Clock, DirectoryDisk, Environment};
+use qpost_runtime::{Clock, DirectoryDisk};
 
 use super::RunOptions;
 use super::child::{ChildCommand, ChildConfig};
@@ -205,14 +205,14 @@ impl Cluster for ProcessCluster<'_> {
     }
 
     fn update_bootstrap(&mut self, client: usize) -> Result<()> {
-        let environment = Environment::from_directory(&self.layout.get_client_directory(client))?;
+        let environment = qpost_runtime::open_directory_environment(&self.layout.get_client_directory(client))?;
         let mut endpoints = self.manifest.list_bootstrap(self.admitted_count);
         endpoints.truncate(BOOTSTRAP_SERVER_COUNT);
         Ok(endpoints.iter().try_for_each(|endpoint| qpost_client::add_bootstrap_server(&environment, endpoint))?)
     }
 
     fn submit_order(&mut self, sign_order: &OrderSigner) -> Result<()> {
-        let environment = Environment::from_directory(&self.layout.get_organizer_directory())?;
+        let environment = qpost_runtime::open_directory_environment(&self.layout.get_organizer_directory())?;
         let order = sign_order(&mut Organizer::open(&environment)?)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::spawn(move || runtime.block_on(submit_with_retries(environment, order)));

@@ -15,7 +15,7 @@ use qpost_field::{Matrix, Prf};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::COLUMN_COUNT;
-use qpost_runtime::{DirectoryDisk, Disk, Environment};
+use qpost_runtime::{DirectoryDisk, Disk};
 use qpost_server::{get_pacing_rate, prefill_dropbox};
 use rayon::prelude::*;
 
@@ -79,7 +79,7 @@ pub(super) fn prefill_servers(
     let get_directory = |server| NetworkLayout::new(&options.directory).get_server_directory(server);
     let Some((&first, others)) = servers.split_first() else { return Ok(()) };
     let (environment, mut prf) =
-        (Environment::from_directory(&get_directory(first))?, Prf::new(&ROW_KEY, b"prefilled rows"));
+        (qpost_runtime::open_directory_environment(&get_directory(first))?, Prf::new(&ROW_KEY, b"prefilled rows"));
     prefill_dropbox(&environment, |elements| prf.fill(elements))?;
     others.iter().try_for_each(|&server| link_dropbox(&get_directory(first), &get_directory(server)))?;
     if !options.steady_repair {

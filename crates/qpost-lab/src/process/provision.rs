@@ -12,7 +12,7 @@ use qpost_protocol::admission::Endpoint;
 use qpost_protocol::code::Code;
 use qpost_protocol::codec::hash_value;
 use qpost_protocol::parameters::Parameters;
-use qpost_runtime::{DirectoryDisk, Disk, Environment, MemoryDisk};
+use qpost_runtime::{DirectoryDisk, Disk, MemoryDisk};
 use qpost_server::get_pacing_rate;
 use serde::{Deserialize, Serialize};
 
@@ -124,8 +124,8 @@ fn provision_nodes(workload: &Workload, options: &RunOptions, shard: Shard, base
         |client| shard.clients.contains_node(client),
     )?;
     let open_server = |server| match shard.servers.contains_node(server) {
-        true => Environment::from_directory(&layout.get_server_directory(server)),
-        false => Ok(Environment::from_disk(Arc::new(MemoryDisk::default()))),
+        true => qpost_runtime::open_directory_environment(&layout.get_server_directory(server)),
+        false => Ok(qpost_runtime::create_system_environment(Arc::new(MemoryDisk::default()))),
     };
     let parameters = network.genesis.value.parameters.value.clone();
     if row_count > 0 && shard.servers.index.is_some() {

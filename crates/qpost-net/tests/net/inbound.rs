@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use crate::cluster::{create_credentials, create_endpoint};
 
 fn create_environment() -> Environment {
-    Environment::from_disk(Arc::new(MemoryDisk::new()))
+    qpost_runtime::create_system_environment(Arc::new(MemoryDisk::new()))
 }
 
 struct Server {

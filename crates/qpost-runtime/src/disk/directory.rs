@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::volume::{MountPointTest, check_volume, create_unmounted_error, is_mount_point, parse_record_name};
-use super::{Disk, File, create_lock_error, validate_name};
-use crate::{add_context, platform};
+use crate::{Disk, File, add_context, create_lock_error, platform, validate_file_name};
 
 /// The directory of `fsck` at each mount point, which only root can read.
 const RECOVERY_DIRECTORY: &str = "lost+found";
@@ -58,7 +57,7 @@ impl DirectoryDisk {
     }
 
     fn run_on_file<T>(&self, verb: &str, name: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-        validate_name(name)?;
+        validate_file_name(name)?;
         run_operation(verb, &self.root.join(name), |path| self.run_on_volumes(name, || operation(path)))
     }
 
@@ -76,7 +75,7 @@ impl DirectoryDisk {
                 self.check_volumes(&volume)?;
             }
             if file_type.is_dir() || (file_type.is_symlink() && entry.path().is_dir()) {
-                let is_listed = validate_name(&name).is_ok() && component != RECOVERY_DIRECTORY;
+                let is_listed = validate_file_name(&name).is_ok() && component != RECOVERY_DIRECTORY;
                 let subdirectory = name + "/";
                 if is_listed && (subdirectory.starts_with(prefix) || prefix.starts_with(&subdirectory)) {
                     self.run_on_volumes(&subdirectory, || self.collect_names(&subdirectory, prefix, names))?;
@@ -257,7 +256,7 @@ impl Disk for DirectoryDisk {
     fn replace_and_erase_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
         match cfg!(windows) {
             true => self.replace_and_erase_linked_file(name, content),
-            false => super::replace_and_erase_open_file(self, name, content),
+            false => crate::replace_and_erase_open_file(self, name, content),
         }
     }
 
@@ -276,7 +275,7 @@ impl Disk for DirectoryDisk {
 
     fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = self.list_names(prefix)?;
-        names.retain(|name| validate_name(name).is_ok());
+        names.retain(|name| validate_file_name(name).is_ok());
         names.sort_unstable();
         Ok(names)
     }
@@ -324,7 +323,7 @@ impl File for DirectoryFile {
     }
 
     /// The birth time goes first, because FAT and exFAT assign new inode numbers at each mount, and ext4 reuses them.
-    fn get_identity(&self) -> io::Result<Option<super::FileIdentity>> {
+    fn get_identity(&self) -> io::Result<Option<crate::FileIdentity>> {
         let metadata = run_operation("read the metadata of", &self.path, |_| self.file.metadata())?;
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
         let birth_nanos = birth_time.map(|time| time.as_nanos()).filter(|&nanos| nanos > 0);

@@ -25,11 +25,6 @@ pub fn count_links(path: &Path) -> io::Result<u64> {
     system::count_links(path)
 }
 
-/// Returns the system's error for an unreadable sector.
-pub fn create_sector_error() -> io::Error {
-    system::create_sector_error()
-}
-
 /// Returns standard output without a buffer.
 pub fn duplicate_stdout() -> io::Result<File> {
     system::duplicate_stdout()

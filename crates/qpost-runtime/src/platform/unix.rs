@@ -48,10 +48,6 @@ pub fn try_lock_file(file: &File, is_shared: bool) -> Result<(), TryLockError> {
     if is_shared { file.try_lock_shared() } else { file.try_lock() }
 }
 
-pub fn create_sector_error() -> io::Error {
-    Errno::IO.into()
-}
-
 pub fn is_descriptor_shortage(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }

@@ -4,7 +4,7 @@ use std::os::windows::fs::{FileExt, OpenOptionsExt};
 use std::os::windows::io::{AsHandle, AsRawHandle};
 use std::path::Path;
 
-use windows_sys::Win32::Foundation::{ERROR_CRC, ERROR_LOCK_VIOLATION, ERROR_TOO_MANY_OPEN_FILES};
+use windows_sys::Win32::Foundation::{ERROR_LOCK_VIOLATION, ERROR_TOO_MANY_OPEN_FILES};
 use windows_sys::Win32::Storage::FileSystem::{
     FILE_FLAG_BACKUP_SEMANTICS, LOCKFILE_EXCLUSIVE_LOCK, LOCKFILE_FAIL_IMMEDIATELY, LockFileEx,
 };
@@ -81,10 +81,6 @@ pub fn try_lock_file(file: &File, is_shared: bool) -> Result<(), TryLockError> {
         true => TryLockError::WouldBlock,
         false => TryLockError::Error(error),
     })
-}
-
-pub fn create_sector_error() -> io::Error {
-    io::Error::from_raw_os_error(ERROR_CRC.cast_signed())
 }
 
 pub fn is_descriptor_shortage(error: &io::Error) -> bool {

@@ -11,7 +11,6 @@ use qpost_client::{
     restore_backup,
 };
 use qpost_daemon::{DaemonError, KeyLease, LocalClient};
-use qpost_runtime::Environment;
 use qpost_runtime::platform;
 
 use super::mail::format_time;
@@ -114,7 +113,7 @@ fn read_backup(path: &Path) -> Result<Vec<u8>> {
 /// Runs `qpost client restore`.
 pub fn restore_client(directory: &Path, path: &Path, protection: &ProtectionArgs) -> Result<()> {
     let bytes = read_backup(path)?;
-    let environment = Environment::from_directory(directory)?;
+    let environment = qpost_runtime::open_directory_environment(directory)?;
     refuse_existing_client(&environment)?;
     let (bytes, passphrase) = match is_backup_encrypted(&bytes)? {
         true => (bytes, Some(read_passphrase()?)),

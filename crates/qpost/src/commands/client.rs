@@ -12,7 +12,6 @@ use qpost_daemon::{
 };
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{Endpoint, Invitation};
-use qpost_runtime::Environment;
 use serde::Serialize;
 
 use super::backup::{describe_backups, forget_backups, recover_mail, restore_client, write_backup};
@@ -195,7 +194,7 @@ pub fn run_client(command: ClientCommand) -> Result<()> {
         ClientCommand::AddServer { directory, endpoint } => {
             let endpoint: Endpoint = load_token(&endpoint)?;
             ensure!(directory.is_dir(), "{} is not a client's directory", directory.display());
-            add_bootstrap_server(&Environment::from_directory(&directory)?, &endpoint)?;
+            add_bootstrap_server(&qpost_runtime::open_directory_environment(&directory)?, &endpoint)?;
             print_line(format!("Added {}. The client verifies all that it sends.", escape_line(&endpoint.address)))
         }
         ClientCommand::Passphrase { directory, remove } => replace_passphrase(&directory, remove),
@@ -238,7 +237,7 @@ fn print_status(directory: &Path, is_json: bool) -> Result<()> {
 fn create_client(directory: &Path, invitation: &str, protection: &ProtectionArgs) -> Result<()> {
     let invitation: Invitation<ClientId> = load_token(invitation)?;
     qpost_admin::check_invitation_expiry(&invitation)?;
-    let environment = Environment::from_directory(directory)?;
+    let environment = qpost_runtime::open_directory_environment(directory)?;
     let mut lease = None;
     let admission = init_protected_client(&environment, &invitation, || {
         let passphrase = protection.choose_passphrase()?;

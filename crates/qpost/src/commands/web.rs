@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use qpost_admin::{check_invitation_expiry, decode_token};
 use qpost_daemon::run_with_setup_page;
-use qpost_runtime::Environment;
 
 use super::passphrase::open_client;
 use crate::logging::{LogFormat, init_logging};
@@ -80,7 +79,7 @@ fn show_link(directory: &Path, url: &str, uses_browser: bool) -> Result<()> {
     print_line(url)?;
     if uses_browser {
         let page = format!(r#"<!doctype html><title>qpost</title><meta http-equiv="refresh" content="0;url={url}">"#);
-        Environment::from_directory(directory)?
+        qpost_runtime::open_directory_environment(directory)?
             .disk
             .replace_file(REDIRECT_FILE, page.as_bytes())
             .context("cannot pass the link to a browser, so paste it")?;

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::process::Command;
 
 use qpost_client::{Identity, is_backup_encrypted};
-use qpost_runtime::Environment;
 
 use crate::localnet::NetworkDirectory;
 use crate::support::{assert_command_failure, create_command, lock_network, query_json, run_qpost, run_successfully};
@@ -21,7 +20,7 @@ fn is_encrypted(root: &Path, output: &str) -> bool {
     if path.is_file() {
         is_backup_encrypted(&std::fs::read(path).expect("the file is readable")).expect("the file is a backup")
     } else if path.join("identity.key").exists() {
-        Identity::is_encrypted(&Environment::from_directory(&path).expect("the directory opens"))
+        Identity::is_encrypted(&qpost_runtime::open_directory_environment(&path).expect("the directory opens"))
             .expect("the identity is readable")
     } else {
         let output = create_command(root, &format!("network passphrase --remove --dir {output}"))

@@ -58,7 +58,7 @@ fn identity_from_before_a_passphrase_change_opens_no_later_mail() {
 #[test]
 fn opening_erases_a_temporary_copy_of_the_identity() {
     let directory = tempfile::tempdir().unwrap();
-    let environment = Environment::from_directory(directory.path()).unwrap();
+    let environment = qpost_runtime::open_directory_environment(directory.path()).unwrap();
     create_client(&environment, 0);
     let temporary_path = directory.path().join(".identity.key~AbC123");
     std::fs::copy(directory.path().join(IDENTITY_FILE), &temporary_path).unwrap();

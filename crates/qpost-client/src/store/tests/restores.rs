@@ -420,9 +420,9 @@ fn store_that_is_moved_ten_times_reads_a_message_of_its_first_session_after_a_de
 fn copied_directory_starts_a_session_and_a_reopened_or_renamed_one_does_not() {
     let (root, bob) = (tempfile::tempdir().unwrap(), Party::create(1));
     let [original, renamed, copied] = ["original", "renamed", "copied"].map(|name| root.path().join(name));
-    create_client(&Environment::from_directory(&original).unwrap(), 0);
+    create_client(&qpost_runtime::open_directory_environment(&original).unwrap(), 0);
     let send_message = |path: &std::path::Path, round| {
-        let client = Client::open(Environment::from_directory(path).unwrap(), Arc::new(())).unwrap();
+        let client = Client::open(qpost_runtime::open_directory_environment(path).unwrap(), Arc::new(())).unwrap();
         let alice = Party::from_client(client, MemoryDisk::new());
         let cell = alice.send_message(&bob, "text", round);
         get_message(&alice.submit_cell(round + 1, DELIVERED).unwrap_or(cell)).session_id

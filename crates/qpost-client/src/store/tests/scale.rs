@@ -38,7 +38,8 @@ fn round_allocates_under_5_mb_more_with_3000_more_unconfirmed_messages() {
 #[test]
 #[ignore = "creates a fixture for browser tests and measurements"]
 fn create_large_store() {
-    let environment = Environment::from_directory(std::env::var("STORE_DIRECTORY").unwrap().as_ref()).unwrap();
+    let environment =
+        qpost_runtime::open_directory_environment(std::env::var("STORE_DIRECTORY").unwrap().as_ref()).unwrap();
     let message_count: u64 = std::env::var("STORE_MESSAGE_COUNT").unwrap().parse().unwrap();
     let mut admissions = vec![create_client(&environment, 0)];
     admissions.extend((1..5000).map(|id| {

@@ -10,7 +10,6 @@ use qpost_field::{Matrix, Prf};
 use qpost_protocol::ServerId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::Parameters;
-use qpost_runtime::Environment;
 use rand::seq::IteratorRandom;
 
 use super::cluster::{Cluster, create_set};
@@ -68,7 +67,8 @@ fn measure_newcomers_at_500_servers() {
 fn measure_responder_time() {
     const CHUNK_COUNT: u64 = 2000;
     let (directory, code) = (tempfile::tempdir().unwrap(), Code::from_lanes(72));
-    let (environment, encoding) = (Environment::from_directory(directory.path()).unwrap(), Encoding::Striped(code));
+    let (environment, encoding) =
+        (qpost_runtime::open_directory_environment(directory.path()).unwrap(), Encoding::Striped(code));
     let (dropbox, mut prf) = (Dropbox::open(&environment, 12).unwrap(), Prf::new(&[0; 32], b""));
     let spans = Vec::from_iter((0..CHUNK_COUNT).map(|chunk| Span::from_rows(72 * chunk..72 * chunk + 72)));
     let share_length = 72 * code.get_row_elements();

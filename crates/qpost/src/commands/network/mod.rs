@@ -142,7 +142,7 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
 }
 
 fn create_diskless_environment() -> Environment {
-    Environment::from_disk(Arc::new(MemoryDisk::new()))
+    qpost_runtime::create_system_environment(Arc::new(MemoryDisk::new()))
 }
 
 enum Target {

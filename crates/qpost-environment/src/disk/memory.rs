@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 
 use super::pages::PagedBytes;
-use super::{DISK_PAGE_BYTES, Disk, File, FileIdentity, create_lock_error, validate_name};
+use super::{DISK_PAGE_BYTES, Disk, File, FileIdentity, create_lock_error, validate_file_name};
 
 /// The unit that a power loss keeps or loses as a whole.
 const SECTOR_BYTES: usize = 512;
@@ -61,10 +61,10 @@ impl Change {
 impl Content {
     fn check_readable(&self, offsets: Range<usize>) -> io::Result<()> {
         match self.unreadable_offset.filter(|offset| offsets.contains(offset)) {
-            Some(offset) => Err(crate::add_context(
-                crate::platform::create_sector_error(),
-                format!("the sector at offset {offset} is unreadable"),
-            )),
+            Some(offset) => {
+                let error = super::create_sector_error();
+                Err(io::Error::new(error.kind(), format!("the sector at offset {offset} is unreadable: {error}")))
+            }
             None => Ok(()),
         }
     }
@@ -215,13 +215,13 @@ impl MemoryDisk {
     }
 
     fn take_file(&self, name: &str) -> io::Result<Option<Arc<Mutex<Content>>>> {
-        validate_name(name).map(|()| self.0.lock().files.remove(name))
+        validate_file_name(name).map(|()| self.0.lock().files.remove(name))
     }
 }
 
 impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        validate_name(name)?;
+        validate_file_name(name)?;
         let mut state = self.0.lock();
         state.check_outage(name)?;
         if !state.files.contains_key(name) {
@@ -241,14 +241,14 @@ impl Disk for MemoryDisk {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        validate_name(name)?;
+        validate_file_name(name)?;
         self.0.lock().check_outage(name)?;
         let read_content = |content: &Content| content.check_readable(0..usize::MAX).map(|()| content.current.to_vec());
         self.0.lock().files.get(name).map(|content| read_content(&content.lock())).transpose()
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        validate_name(name)?;
+        validate_file_name(name)?;
         let mut state = self.0.lock();
         state.check_outage(name)?;
         state.check_free_space(content.len() as u64)?;
