@@ -15,7 +15,6 @@ mod signal;
 #[cfg(test)]
 mod test_support;
 mod token;
-mod token_search;
 pub mod volunteer;
 
 pub use allocator::limit_allocator_arenas;

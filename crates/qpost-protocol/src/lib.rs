@@ -37,6 +37,7 @@ pub mod statement;
 pub mod submission;
 pub mod syndrome_code;
 pub mod table;
+pub mod token;
 pub mod window;
 pub mod wire;
 
