@@ -41,6 +41,8 @@ pub(crate) struct Socket {
     pub(crate) window_used_bytes: usize,
     /// Keeps the packets to this socket in order.
     pub(crate) last_arrival: u64,
+    /// The value of `last_arrival` before the latest packet, and that packet's latency.
+    pub(crate) previous_arrival_and_latency: (u64, u64),
     /// That of the packets to this socket.
     pub(crate) congestion_window: CongestionWindow,
     pub(crate) read_waker: Option<Waker>,

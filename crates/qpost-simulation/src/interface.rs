@@ -54,6 +54,15 @@ impl Ingress {
         self.in_flight.insert((arrival, self.packet_count), packet);
     }
 
+    /// Moves the latest packet for `destination` from `arrival` to `new_arrival`.
+    pub(crate) fn reschedule_packet(&mut self, destination: &Endpoint, arrival: u64, new_arrival: u64) {
+        let mut packets = self.in_flight.range((arrival, 0)..=(arrival, u64::MAX)).rev();
+        let key = packets.find(|(_, packet)| packet.destination.get_id() == destination.get_id()).map(|(&key, _)| key);
+        if let Some(((_, sequence), packet)) = key.and_then(|key| self.in_flight.remove_entry(&key)) {
+            self.in_flight.insert((new_arrival, sequence), packet);
+        }
+    }
+
     pub(crate) fn get_next_arrival(&self) -> Option<u64> {
         let in_flight = self.in_flight.keys().next().map(|&(arrival, _)| arrival);
         in_flight.into_iter().chain(self.downlink_packets.front().map(|&(arrival, _)| arrival)).min()

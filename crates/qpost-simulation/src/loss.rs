@@ -35,17 +35,43 @@ impl LossyPath {
     }
 }
 
+/// The times at which a write is transmitted successfully.
+pub(crate) struct Transmission {
+    /// That of its latest segment.
+    pub(crate) end: u64,
+    /// The new `end` of the previous write, if this one reveals the loss of that write's last segment before its timeout.
+    pub(crate) previous_end: Option<u64>,
+}
+
+/// The loss of the last segment of a write.
+struct TailLoss {
+    /// The time of the lost transmission.
+    time: u64,
+    /// The time that further losses of the segment add to its retransmission.
+    backoff: u64,
+    /// The latest successful transmission of the write's other segments.
+    other_end: u64,
+}
+
 /// The congestion control of one direction of a connection. A flight is the segments of one round trip.
 pub(crate) struct CongestionWindow {
     window_segments: usize,
     is_in_slow_start: bool,
     flight_start: u64,
     flight_segments: usize,
+    /// That of the latest write.
+    tail_loss: Option<TailLoss>,
 }
 
 impl Default for CongestionWindow {
     fn default() -> Self {
-        Self { window_segments: INITIAL_WINDOW_SEGMENTS, is_in_slow_start: true, flight_start: 0, flight_segments: 0 }
+        Self {
+            window_segments: INITIAL_WINDOW_SEGMENTS,
+            is_in_slow_start: true,
+            flight_start: 0,
+            flight_segments: 0,
+            tail_loss: None,
+        }
     }
 }
 
@@ -62,21 +88,34 @@ impl CongestionWindow {
         now.max(self.flight_start)
     }
 
-    /// Returns how much later than without loss the last of `segment_count` segments that are written at `now` arrives.
-    pub(crate) fn draw_write_delay(&mut self, path: LossyPath, now: u64, segment_count: usize, rng: &mut Rng) -> u64 {
-        let (timeout, mut last_transmission) = (path.round_trip + MIN_TIMEOUT_MARGIN, now);
+    /// Draws the losses of `segment_count` segments that are written at `now`.
+    pub(crate) fn draw_transmission(
+        &mut self,
+        path: LossyPath,
+        now: u64,
+        segment_count: usize,
+        rng: &mut Rng,
+    ) -> Transmission {
+        let (timeout, reordering_timeout) = (path.round_trip + MIN_TIMEOUT_MARGIN, 5 * path.round_trip / 4);
+        let (mut previous_loss, mut result) = (self.tail_loss.take(), Transmission { end: now, previous_end: None });
         for remaining_count in (0..segment_count).rev() {
             let mut transmission = self.admit_segment(now, path.round_trip);
             if rng.random_bool(path.loss_probability) {
                 // The acknowledgement of a later segment reveals a loss. That of the last segment needs the timer.
-                transmission += if remaining_count > 0 { 5 * path.round_trip / 4 } else { timeout };
-                transmission += path.draw_backoff(2 * timeout, rng);
+                let backoff = path.draw_backoff(2 * timeout, rng);
+                self.tail_loss =
+                    (remaining_count == 0).then_some(TailLoss { time: transmission, backoff, other_end: result.end });
+                transmission += backoff + if remaining_count > 0 { reordering_timeout } else { timeout };
                 self.window_segments = (7 * self.window_segments / 10).max(MIN_WINDOW_SEGMENTS);
                 self.is_in_slow_start = false;
+            } else if let Some(TailLoss { time, backoff, other_end }) = previous_loss.take() {
+                let retransmission = (time + reordering_timeout).max(transmission + path.round_trip);
+                result.previous_end =
+                    (retransmission < time + timeout).then_some(other_end.max(retransmission + backoff));
             }
-            last_transmission = last_transmission.max(transmission);
+            result.end = result.end.max(transmission);
         }
-        last_transmission - now
+        result
     }
 }
 
@@ -92,14 +131,29 @@ mod tests {
     fn lost_single_segment_waits_for_timeouts_that_double() {
         let rng = &mut Rng::seed_from_u64(1);
         let delays =
-            Vec::from_iter((0..1_000_000).map(|_| CongestionWindow::default().draw_write_delay(PATH, 500, 1, rng)));
+            Vec::from_iter((0..1_000_000).map(|_| CongestionWindow::default().draw_transmission(PATH, 0, 1, rng).end));
         let count_delays = |delay| delays.iter().filter(|&&other| other == delay).count();
         assert!((9_500..10_300).contains(&count_delays(300)) && (60..140).contains(&count_delays(900)));
     }
 
     #[test]
+    fn later_write_reveals_a_lost_last_segment_after_one_round_trip() {
+        let rng = &mut Rng::seed_from_u64(1);
+        for (write_time, expected) in [(0, Some(125)), (25, Some(125)), (150, Some(250)), (200, None)] {
+            let draw_loss = || {
+                let mut window = CongestionWindow::default();
+                (window.draw_transmission(PATH, 0, 1, rng).end == 300).then_some(window)
+            };
+            let mut window = std::iter::repeat_with(draw_loss).flatten().next().unwrap();
+            let transmission =
+                window.draw_transmission(LossyPath { loss_probability: 0.0, ..PATH }, write_time, 1, rng);
+            assert_eq!(transmission.previous_end, expected, "write_time is {write_time}");
+        }
+    }
+
+    #[test]
     fn long_write_is_limited_by_the_congestion_window() {
-        let delay = CongestionWindow::default().draw_write_delay(PATH, 500, 100_000, &mut Rng::seed_from_u64(1));
+        let delay = CongestionWindow::default().draw_transmission(PATH, 0, 100_000, &mut Rng::seed_from_u64(1)).end;
         let segments_per_round_trip = 100_000 * PATH.round_trip / delay;
         assert!((12..22).contains(&segments_per_round_trip), "{segments_per_round_trip}");
     }

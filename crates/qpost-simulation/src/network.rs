@@ -22,7 +22,7 @@ use crate::HostId;
 use crate::connection::{Endpoint, Packet, Segment, Socket, wake_task};
 use crate::interface::{Interface, ListenerState, Sampler};
 use crate::link::count_segments;
-use crate::loss::LossyPath;
+use crate::loss::{LossyPath, Transmission};
 
 /// The bytes that a socket may have sent and its peer not yet read.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -97,15 +97,23 @@ impl Network {
         if has_loss && matches!(packet.segment, Segment::Connect { .. } | Segment::Accept) {
             arrival += path.draw_handshake_delay(&mut sampler.rng);
         }
+        let mut rescheduled = None;
         if let Ok(mut socket) = packet.destination.lock_socket() {
             if has_loss && let Segment::Data(data) = &packet.segment {
-                arrival += socket.congestion_window.draw_write_delay(
+                let Transmission { end, previous_end } = socket.congestion_window.draw_transmission(
                     path,
                     departure,
                     count_segments(data.len()),
                     &mut sampler.rng,
                 );
+                arrival = end + latency;
+                if let Some(previous_end) = previous_end {
+                    let (min_arrival, previous_latency) = socket.previous_arrival_and_latency;
+                    let new_arrival = min_arrival.max(previous_end + previous_latency).min(socket.last_arrival);
+                    rescheduled = Some((std::mem::replace(&mut socket.last_arrival, new_arrival), new_arrival));
+                }
             }
+            socket.previous_arrival_and_latency = (socket.last_arrival, latency);
             arrival = arrival.max(socket.last_arrival);
             socket.last_arrival = arrival;
         }
@@ -115,7 +123,11 @@ impl Network {
             (data.len(), &data[data.len().saturating_sub(32)..]).hash(&mut sampler.trace);
         }
         drop(sampler);
-        self.get_interface(packet.destination.get_host()).ingress.lock().push_packet(arrival, packet);
+        let mut ingress = self.get_interface(packet.destination.get_host()).ingress.lock();
+        if let Some((old_arrival, new_arrival)) = rescheduled {
+            ingress.reschedule_packet(&packet.destination, old_arrival, new_arrival);
+        }
+        ingress.push_packet(arrival, packet);
     }
 
     fn send_segment(&self, now: u64, source: &Endpoint, segment: Segment) {
