@@ -46,17 +46,20 @@ pub enum Priority {
     Normal = 0,
     /// Transfers that may be delayed, but that background work waits for.
     BelowNormal = 4,
+    /// Work that may be delayed, but whose absence enlarges later work.
+    AboveBackground = 6,
     /// Work that may be delayed.
     Background = 1,
     /// Large transfers.
     Bulk = 2,
 }
 
-pub(crate) const PRIORITIES: [Priority; 6] = [
+pub(crate) const PRIORITIES: [Priority; 7] = [
     Priority::Control,
     Priority::Urgent,
     Priority::Normal,
     Priority::BelowNormal,
+    Priority::AboveBackground,
     Priority::Background,
     Priority::Bulk,
 ];
@@ -66,24 +69,31 @@ pub(crate) const PRIORITIES: [Priority; 6] = [
 pub enum FrameClass {
     /// It keeps that order.
     Ordinary,
-    /// Control frames of its topic overtake it, and [`Mesh::cancel_frames`](crate::Mesh::cancel_frames) removes it.
+    /// All servers send its receiver about as much, so it also waits for this server's part of that downlink.
+    Converging,
+    /// Control frames of its topic overtake it, and [`Mesh::cancel_frames`](crate::Mesh::cancel_frames) removes it. It is awaited.
     Cancellable,
     /// A short frame that gets [`Priority::Control`]. It keeps its own priority if its receiver's quota is used, or if it would
     /// overtake a frame of its topic that is not cancellable, or one of `preceding_topic`.
     Control {
         /// A topic of the same priority whose frames the receiver must get first.
         preceding_topic: Option<Topic>,
+        /// Whether a step waits for this very frame, and not for any quorum of such frames. On lossy paths an empty record then
+        /// follows it, which reveals a loss sooner.
+        is_awaited: bool,
     },
 }
 
 impl FrameClass {
-    /// A control frame that depends on no other topic.
-    pub const CONTROL: Self = Self::Control { preceding_topic: None };
+    /// A control frame that depends on no other topic, and is not awaited.
+    pub const CONTROL: Self = Self::Control { preceding_topic: None, is_awaited: false };
+    /// The same, but awaited.
+    pub const AWAITED_CONTROL: Self = Self::Control { preceding_topic: None, is_awaited: true };
 }
 
 struct QueuedFrame {
     topic: Topic,
-    is_cancellable: bool,
+    class: FrameClass,
     /// Whether the header is encoded.
     is_started: bool,
     remaining: Bytes,
@@ -97,6 +107,7 @@ pub(crate) struct FrameEncoder {
     queued_bytes: [usize; PRIORITIES.len()],
     /// Whether the next record must cancel the peer's incomplete frame.
     has_cancellation: [bool; PRIORITIES.len()],
+    has_awaited_end: bool,
 }
 
 /// Returns the most bytes of a plaintext of `priority`, up to `max_bytes`.
@@ -121,24 +132,23 @@ impl FrameEncoder {
             return Err(NetError::Misuse("a payload exceeds MAX_FRAME_BYTES"));
         }
         self.queued_bytes[priority as usize] += payload.len() + FRAME_OVERHEAD_BYTES;
-        let is_cancellable = class == FrameClass::Cancellable;
-        let frame =
-            QueuedFrame { topic, is_cancellable, is_started: false, remaining: payload, push_time: Instant::now() };
+        let frame = QueuedFrame { topic, class, is_started: false, remaining: payload, push_time: Instant::now() };
         self.queues[priority as usize].push_back(frame);
         Ok(())
     }
 
     /// Returns whether a control frame of `topic` may overtake all frames of `priority`.
     pub(crate) fn allows_overtaking(&self, priority: Priority, topic: Topic, preceding_topic: Option<Topic>) -> bool {
-        (self.queues[priority as usize].iter().rev())
-            .all(|frame| (frame.is_cancellable || frame.topic != topic) && Some(frame.topic) != preceding_topic)
+        (self.queues[priority as usize].iter().rev()).all(|frame| {
+            (frame.class == FrameClass::Cancellable || frame.topic != topic) && Some(frame.topic) != preceding_topic
+        })
     }
 
     /// Removes the cancellable frames of `topic` and `priority`. Returns their unsent payload bytes, or `None` if there were none.
     pub(crate) fn cancel_frames(&mut self, priority: Priority, topic: Topic) -> Option<usize> {
         let (index, mut cancelled_bytes) = (priority as usize, None);
         self.queues[index].retain(|frame| {
-            let is_cancelled = frame.is_cancellable && frame.topic == topic;
+            let is_cancelled = frame.class == FrameClass::Cancellable && frame.topic == topic;
             if is_cancelled {
                 *cancelled_bytes.get_or_insert(0) += frame.remaining.len();
                 self.queued_bytes[index] -= frame.remaining.len() + FRAME_OVERHEAD_BYTES;
@@ -175,6 +185,16 @@ impl FrameEncoder {
         self.queues[priority as usize].front().map(|frame| frame.push_time)
     }
 
+    /// Returns the class of the first frame of `priority`.
+    pub(crate) fn get_first_class(&self, priority: Priority) -> Option<FrameClass> {
+        self.queues[priority as usize].front().map(|frame| frame.class)
+    }
+
+    /// Returns whether an awaited frame has ended in a plaintext since the previous call.
+    pub(crate) fn take_awaited_end(&mut self) -> bool {
+        std::mem::take(&mut self.has_awaited_end)
+    }
+
     /// Returns the plaintext of the next record, or `None` if no frame is queued.
     pub(crate) fn pop_plaintext(&mut self) -> Option<Vec<u8>> {
         PRIORITIES.into_iter().find_map(|priority| self.pop_priority_plaintext(priority, MAX_PLAINTEXT_BYTES))
@@ -201,6 +221,8 @@ impl FrameEncoder {
             frame.remaining.advance(chunk_bytes);
             self.queued_bytes[priority as usize] -= chunk_bytes;
             if frame.remaining.is_empty() {
+                self.has_awaited_end |=
+                    matches!(frame.class, FrameClass::Cancellable | FrameClass::Control { is_awaited: true, .. });
                 queue.pop_front();
                 self.queued_bytes[priority as usize] -= FRAME_OVERHEAD_BYTES;
             }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Poll, ready};
 
 use parking_lot::Mutex;
@@ -11,12 +12,15 @@ use tokio::task::{JoinError, JoinSet};
 
 use super::Shared;
 use super::budget::ReceiveBudget;
+use super::inflow::Inflow;
 use super::overload::get_max_queue_delay;
+use super::pacer::RECORD_OVERHEAD_BYTES;
 use super::probe::get_check_interval;
 use super::queue::SendQueue;
 use super::relay::{MAX_RELAYED_BYTES, RELAY_TOPIC};
+use super::tail::TrailerTimer;
 use crate::connection::FrameEvent;
-use crate::frame::Priority;
+use crate::frame::{FrameClass, Priority};
 use crate::record::RecordWriter;
 use crate::recovery::{Recovery, Route};
 use crate::traffic::Meter;
@@ -70,8 +74,14 @@ async fn write_frames(
     recovery: &Recovery,
     writer: RecordWriter,
 ) -> Result<Infallible, NetError> {
-    let writer = &Mutex::new(writer);
-    let write_record = |plaintext: Vec<u8>| async move {
+    let (writer, trailer_timer, inflow) =
+        (&Mutex::new(writer), &TrailerTimer::default(), &Inflow::new(shared.own_id, peer));
+    let find_interval = |byte_count: usize| {
+        let sender_count = shared.direct_peers.lock().len();
+        shared.pacer.estimate_peer_duration(peer, sender_count * byte_count)
+    };
+    let write_record = |(plaintext, is_awaited): (Vec<u8>, bool)| async move {
+        trailer_timer.record_write(is_awaited && shared.uses_trailers.load(Ordering::Relaxed));
         shared.relaying.lock().add_written_bytes(plaintext.len());
         let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(plaintext)?;
         if uses_socket {
@@ -96,6 +106,11 @@ async fn write_frames(
                 let (record_bytes, later_bytes) =
                     queue.wait_for_frames(priority, || shared.pacer.get_max_record_bytes()).await;
                 recovery.liveness.wait_until_responsive().await;
+                if queue.get_first_class(priority) == Some(FrameClass::Converging) {
+                    queue.hold_frames(priority, inflow.reserve_interval(record_bytes, find_interval)).await;
+                } else {
+                    inflow.add_other_record(record_bytes, find_interval);
+                }
                 shared.pacer.wait_for_turn(peer, priority, record_bytes, later_bytes).await;
                 record_bytes
             };
@@ -106,20 +121,27 @@ async fn write_frames(
             };
             // No frame may overtake a control frame. Their own task still waits for the pacer, which thus counts them.
             while priority != Priority::Control
-                && let Some(plaintext) = queue.pop_plaintext(Priority::Control, usize::MAX)
+                && let Some(record) = queue.pop_plaintext(Priority::Control, usize::MAX)
             {
-                write_record(plaintext).await?;
+                write_record(record).await?;
             }
-            if let Some(plaintext) = queue.pop_plaintext(priority, shared.pacer.get_max_record_bytes()) {
+            if let Some((plaintext, is_awaited)) = queue.pop_plaintext(priority, shared.pacer.get_max_record_bytes()) {
                 shared.pacer.add_unpaced_bytes(plaintext.len().saturating_sub(paced_bytes));
-                write_record(plaintext).await?;
+                write_record((plaintext, is_awaited)).await?;
             }
         }
     };
     let write_probes = async {
         loop {
-            write_record(recovery.liveness.wait_for_plaintext().await).await?;
+            write_record((recovery.liveness.wait_for_plaintext().await, false)).await?;
             tokio::time::sleep(get_check_interval(shared.get_idle_timeout())).await;
+        }
+    };
+    let write_trailers = async {
+        loop {
+            trailer_timer.wait_until_due().await;
+            shared.pacer.add_unpaced_bytes(RECORD_OVERHEAD_BYTES);
+            write_record((Vec::new(), false)).await?;
         }
     };
     // The arrival of what a stalled socket has not accepted yet ends the detour.
@@ -134,8 +156,10 @@ async fn write_frames(
         result = write_records(Priority::Urgent) => result,
         result = write_records(Priority::Normal) => result,
         result = write_records(Priority::BelowNormal) => result,
+        result = write_records(Priority::AboveBackground) => result,
         result = write_records(Priority::Background) => result,
         result = write_records(Priority::Bulk) => result,
+        result = write_trailers => result,
         result = flush_during_detour => result,
     }
 }

@@ -1,6 +1,7 @@
 //! One connection to every other server.
 
 mod budget;
+mod inflow;
 mod limits;
 mod link;
 mod listener;
@@ -10,13 +11,14 @@ mod peer;
 mod probe;
 mod queue;
 mod relay;
+mod tail;
 mod throttle;
 mod tunnel;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,6 +106,7 @@ struct Shared {
     probes: Probes,
     tunnels: Mutex<Tunnels>,
     pacer: Arc<Pacer>,
+    uses_trailers: AtomicBool,
     dial_permits: Semaphore,
     next_connection_id: AtomicU64,
     scope: AtomicU64,
@@ -206,6 +209,7 @@ impl Mesh {
             probes: Probes::default(),
             tunnels: Mutex::default(),
             pacer: Arc::default(),
+            uses_trailers: AtomicBool::new(false),
             dial_permits: Semaphore::new(MAX_CONCURRENT_DIALS),
             next_connection_id: AtomicU64::new(0),
             scope: AtomicU64::new(0),
@@ -307,7 +311,7 @@ impl Mesh {
         self.0.shared.pacer.exempt_next_records();
     }
 
-    /// Replaces the bytes per second at which each peer receives. A paced mesh spreads its part of an all-to-all step
+    /// Sets the bytes per second at which each of these peers receives. A paced mesh spreads its part of an all-to-all step
     /// over the time that a slower peer needs for the whole step.
     pub fn set_peer_rates(&self, rates: BTreeMap<ServerId, u64>) {
         self.0.shared.pacer.set_peer_rates(rates);
@@ -336,9 +340,9 @@ impl Mesh {
         self.0.shared.send_frame(to, Frame { priority, class, topic, payload });
     }
 
-    /// Like [`Self::send`], with [`FrameClass::CONTROL`].
+    /// Like [`Self::send`], with [`FrameClass::AWAITED_CONTROL`].
     pub fn send_control(&self, to: ServerId, topic: Topic, payload: Bytes) {
-        self.send_with_priority(to, Priority::Normal, FrameClass::CONTROL, topic, payload);
+        self.send_with_priority(to, Priority::Normal, FrameClass::AWAITED_CONTROL, topic, payload);
     }
 
     /// Removes all frames of `topic` and [`FrameClass::Cancellable`] that are not completely written. No receiver gets one of them
@@ -423,7 +427,7 @@ impl Mesh {
         delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
 
-    /// Like [`Self::get_queued_bytes`], for the frames of `priority`.
+    /// Like [`Self::get_queued_bytes`], for the frames of `priority`. It is 0 while they wait for the downlink of `peer`.
     pub fn get_priority_bytes(&self, peer: ServerId, priority: Priority) -> usize {
         self.0.shared.peers.read().get(&peer).map_or(0, |peer| peer.queue.get_priority_bytes(priority))
     }

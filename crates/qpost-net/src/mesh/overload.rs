@@ -137,11 +137,12 @@ async fn run_rate_control(shared: &Shared) {
     shared.pacer.adjust_rate_limit(wait_for_feedback).await;
 }
 
-/// Extends each overload while the sockets show queues. It never returns.
+/// Extends each overload while the sockets show queues, and decides on trailers. It never returns.
 async fn run_overload_extension(shared: &Shared) {
     loop {
         let timeout_changed = shared.idle_timeout_changed.notified();
         _ = tokio::time::timeout(shared.get_idle_timeout() / 3, timeout_changed).await;
+        shared.update_trailer_use();
         if shared.has_queued_sockets() {
             let idle_timeout = shared.get_idle_timeout();
             shared.relaying.lock().overload.renew_overload(idle_timeout);

@@ -27,7 +27,7 @@ pub(super) const RECORD_OVERHEAD_BYTES: usize = 130;
 /// How far the writes may run ahead of the rate, in addition to the interval between the wakeups of the thread.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 /// How far the writes to a peer may run ahead of that peer's rate.
-const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
+pub(super) const PEER_BURST_DURATION: Duration = Duration::from_millis(200);
 /// The bytes of the highest waiting priority for each byte of a lower one. See journal/bugs/h281-work-after-a-failure.md.
 const PRIORITY_RATIO: i64 = 7;
 /// A record takes at most [`Pacing::max_delay`] divided by this, since each step of a lower priority waits for a few of them.
@@ -127,10 +127,15 @@ impl PacerState {
         self.pacing.map_or(0.0, |pacing| self.queued_bytes as f64 / count_bytes(pacing))
     }
 
+    /// Returns the time that the downlink of `peer` needs for `byte_count` bytes, up to [`Pacing::max_delay`].
+    fn find_peer_duration(&self, peer: ServerId, byte_count: u64) -> Option<Duration> {
+        let seconds = byte_count as f64 / (*self.peer_rates.get(&peer)?).max(1) as f64;
+        Some(Duration::from_secs_f64(seconds).min(self.pacing?.max_delay))
+    }
+
     /// Returns the least delay of a record to `peer` that has waited behind `preceding_bytes`.
     fn find_peer_delay(&self, peer: ServerId, preceding_bytes: u64) -> Option<Duration> {
-        let seconds = preceding_bytes as f64 / (*self.peer_rates.get(&peer)?).max(1) as f64;
-        Duration::from_secs_f64(seconds).min(self.pacing?.max_delay).checked_sub(PEER_BURST_DURATION)
+        self.find_peer_duration(peer, preceding_bytes)?.checked_sub(PEER_BURST_DURATION)
     }
 }
 
@@ -148,7 +153,7 @@ impl Pacer {
     }
 
     pub(super) fn set_peer_rates(&self, rates: BTreeMap<ServerId, u64>) {
-        self.state.lock().peer_rates = rates;
+        self.state.lock().peer_rates.extend(rates);
     }
 
     /// Returns the time that `byte_count` bytes take at the rate, or zero without pacing.
@@ -157,12 +162,17 @@ impl Pacer {
         self.state.lock().pacing.map_or(Duration::ZERO, get_duration)
     }
 
+    /// Returns the time that the downlink of `peer` needs for `byte_count` bytes, or zero if its rate is unknown.
+    pub(super) fn estimate_peer_duration(&self, peer: ServerId, byte_count: usize) -> Duration {
+        self.state.lock().find_peer_duration(peer, byte_count as u64).unwrap_or_default()
+    }
+
     /// Returns the rate in bytes per second, or `None` without pacing.
     pub(super) fn get_rate(&self) -> Option<u64> {
         Some(self.state.lock().pacing?.bytes_per_second)
     }
 
-    /// Counts the frames that have joined a record while it waited for its turn.
+    /// Counts a trailer, or the frames that have joined a record while it waited for its turn.
     pub(super) fn add_unpaced_bytes(&self, byte_count: usize) {
         let state = &mut *self.state.lock();
         state.unpaced_bytes += state.pacing.map_or(0, |_| byte_count);

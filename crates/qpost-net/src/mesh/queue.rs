@@ -80,6 +80,8 @@ struct QueueState {
     excess_start: Option<Instant>,
     /// By priority, when the first frame of the record that is being written was queued.
     record_push_times: [Option<Instant>; PRIORITIES.len()],
+    /// By priority, the end of the latest wait for the peer's downlink.
+    hold_ends: [Option<Instant>; PRIORITIES.len()],
     needs_keep_alive: bool,
     failure: Option<NetError>,
 }
@@ -106,8 +108,23 @@ impl SendQueue {
         self.state.lock().encoder.get_queued_bytes()
     }
 
+    /// Returns the queued bytes of `priority`, or 0 while they wait for the peer's downlink.
     pub(super) fn get_priority_bytes(&self, priority: Priority) -> usize {
-        self.state.lock().encoder.get_priority_bytes(priority)
+        let state = self.state.lock();
+        let is_held = state.hold_ends[priority as usize].is_some_and(|end| Instant::now() < end);
+        if is_held { 0 } else { state.encoder.get_priority_bytes(priority) }
+    }
+
+    pub(super) fn get_first_class(&self, priority: Priority) -> Option<FrameClass> {
+        self.state.lock().encoder.get_first_class(priority)
+    }
+
+    /// Waits until `end`, before which the peer's downlink has no room for the next record of `priority`.
+    pub(super) async fn hold_frames(&self, priority: Priority, end: Instant) {
+        if Instant::now() < end {
+            self.state.lock().hold_ends[priority as usize] = Some(end);
+            tokio::time::sleep_until(end).await;
+        }
     }
 
     /// Returns how long the oldest unwritten frame of `priority` has waited.
@@ -131,7 +148,7 @@ impl SendQueue {
         if state.encoder.get_queued_bytes() <= allowance_bytes {
             state.excess_start = None;
         }
-        if let FrameClass::Control { preceding_topic } = class
+        if let FrameClass::Control { preceding_topic, .. } = class
             && state.encoder.allows_overtaking(priority, topic, preceding_topic)
             && state.control_quota.use_bytes(payload.len(), control_rate)
         {
@@ -187,11 +204,12 @@ impl SendQueue {
         .await
     }
 
-    /// Returns the plaintext of the next record of `priority`, of at most `max_bytes`.
-    pub(super) fn pop_plaintext(&self, priority: Priority, max_bytes: usize) -> Option<Vec<u8>> {
+    /// Returns the plaintext of the next record of `priority`, of at most `max_bytes`, and whether an awaited frame ends in it.
+    pub(super) fn pop_plaintext(&self, priority: Priority, max_bytes: usize) -> Option<(Vec<u8>, bool)> {
         let state = &mut *self.state.lock();
         let keep_alive = (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
-        state.encoder.pop_priority_plaintext(priority, max_bytes).or(keep_alive)
+        let plaintext = state.encoder.pop_priority_plaintext(priority, max_bytes).or(keep_alive)?;
+        Some((plaintext, state.encoder.take_awaited_end()))
     }
 
     pub(super) async fn wait_for_failure(&self) -> NetError {

@@ -31,7 +31,7 @@ fn take_lengths(cluster: &Cluster) -> Vec<Vec<usize>> {
 
 #[test]
 fn control_frame_overtakes_only_cancellable_frames_and_independent_topics() {
-    let follows_topic_1 = FrameClass::Control { preceding_topic: Some(1) };
+    let follows_topic_1 = FrameClass::Control { preceding_topic: Some(1), is_awaited: false };
     for (class, topic, control_class, is_overtaken) in [
         (FrameClass::Cancellable, 0, FrameClass::CONTROL, true),
         (FrameClass::Ordinary, 1, FrameClass::CONTROL, true),

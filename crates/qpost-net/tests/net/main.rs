@@ -6,6 +6,7 @@ mod control;
 mod flooding;
 mod inbound;
 mod listener;
+mod lossy_links;
 mod mesh;
 mod probe;
 mod relay;

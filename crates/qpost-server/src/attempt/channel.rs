@@ -15,11 +15,16 @@ const CONGESTED_UTILIZATION: f64 = 0.25;
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 1 << 10;
 
 /// Returns the class of a message that is no dealing. All such messages of `topic` thus keep their order.
-pub(super) fn select_frame_class(topic: Topic, kind: MessageKind, payload: &[u8]) -> FrameClass {
+pub(super) fn select_frame_class(topic: Topic, step: &str, kind: MessageKind, payload: &[u8]) -> FrameClass {
+    let is_for_quorum = step != Step::Report.get_name() && step != Step::Decision.get_name();
     match kind {
-        MessageKind::Ready => FrameClass::Control { preceding_topic: topic.get_input_topic().map(|input| input as u8) },
+        MessageKind::Ready => FrameClass::Control {
+            preceding_topic: topic.get_input_topic().map(|input| input as u8),
+            is_awaited: topic == Topic::Round,
+        },
         MessageKind::Computation if payload.len() > MAX_CONTROL_PAYLOAD_BYTES => FrameClass::Ordinary,
-        _ => FrameClass::CONTROL,
+        MessageKind::Computation if is_for_quorum => FrameClass::CONTROL,
+        _ => FrameClass::AWAITED_CONTROL,
     }
 }
 

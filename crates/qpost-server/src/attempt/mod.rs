@@ -285,7 +285,13 @@ impl<'a> Attempt<'a> {
     }
 
     fn send_message(&self, to: ServerId, step: &'static str, kind: MessageKind, payload: &[u8]) {
-        self.send_classified_message(to, step, kind, select_frame_class(self.driver.topic, kind, payload), payload);
+        self.send_classified_message(
+            to,
+            step,
+            kind,
+            select_frame_class(self.driver.topic, step, kind, payload),
+            payload,
+        );
     }
 
     fn record_wait(&self, step: &str, duration: Duration, late_servers: &ServerSet) {

@@ -71,14 +71,20 @@ impl Topic {
             Self::Reply => Priority::Bulk,
             // Polls, mailboxes and the next commit wait for the rows. In one queue with them, the entry into an attempt would wait too.
             Self::Rows => Priority::BelowNormal,
-            Self::Preparation | Self::Poll | Self::Fetch => Priority::Background,
+            // Without a preparation, the next shuffle and all later polls are late.
+            Self::Preparation => Priority::AboveBackground,
+            Self::Poll | Self::Fetch => Priority::Background,
             _ => Priority::Normal,
         }
     }
 
     /// Returns the class of the topic's messages. Those of an attempt have their own classes.
     pub fn get_frame_class(self) -> FrameClass {
-        if self == Self::Held { FrameClass::CONTROL } else { FrameClass::Ordinary }
+        match self {
+            Self::Held => FrameClass::CONTROL,
+            Self::Reply => FrameClass::Converging,
+            _ => FrameClass::Ordinary,
+        }
     }
 
     /// Returns the topic of the batches that a server sends before it enters an attempt of this topic. A receiver that has seen
