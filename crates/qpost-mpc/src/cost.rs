@@ -20,7 +20,7 @@ pub use self::time::LinkRates;
 use crate::coin::CHALLENGE_COUNT;
 use crate::layer::{ELEMENT_BYTES, get_spare_count};
 use crate::publish::{Delivery, DeliveryInputs, get_merged_layout};
-use crate::shuffle::{Basis, Grid, TERM_COUNT, list_grid_lanes, list_stages};
+use crate::shuffle::{Basis, BatchLanes, Grid, Stage, StoredGrid, TERM_COUNT, list_stages};
 use crate::{BodyLayout, Lanes, Layout, MailboxLayout, Step, balance_lanes, choose_batch_size};
 
 /// The headers, masks and check that a layer sends to each other server.
@@ -45,6 +45,8 @@ pub struct Traffic {
     lanes: Lanes,
     /// The lanes of products after a failure.
     narrow_lanes: usize,
+    /// The lanes of the reserves of a batch of preparations, unless it has those of the attempt.
+    outage_lanes: Option<usize>,
     keeps_mailboxes: bool,
     keeps_partition: bool,
 }
@@ -71,10 +73,9 @@ impl Traffic {
 
     /// Returns the empty prediction for a network that has its wide lanes, if there are any.
     pub fn from_healthy_network(server_count: usize, threshold: usize) -> Self {
-        Self {
-            lanes: Lanes::choose_healthy(server_count, threshold),
-            ..Self::new(server_count, server_count, threshold)
-        }
+        let lanes = Lanes::choose_healthy(server_count, threshold);
+        let outage_lanes = Some(BatchLanes::new(server_count, server_count, threshold, lanes.product).outage);
+        Self { lanes, outage_lanes, ..Self::new(server_count, server_count, threshold) }
     }
 
     pub(crate) fn from_lanes(live_count: usize, threshold: usize, lanes: Lanes) -> Self {
@@ -90,14 +91,16 @@ impl Traffic {
             threshold,
             lanes,
             narrow_lanes,
+            outage_lanes: None,
             keeps_mailboxes: false,
             keeps_partition: false,
         }
     }
 
-    fn list_grids(&self, cell_count: usize, batch_size: usize) -> Vec<Grid> {
-        let grid_lanes = list_grid_lanes(batch_size, self.lanes.product, self.narrow_lanes);
-        grid_lanes.into_iter().map(|lanes| Grid::choose(cell_count, lanes)).collect()
+    fn list_grids(&self, cell_count: usize, batch_size: usize) -> Vec<StoredGrid> {
+        let attempt = self.lanes.product;
+        let lanes = BatchLanes { attempt, narrow: self.narrow_lanes, outage: self.outage_lanes.unwrap_or(attempt) };
+        lanes.list_grids(cell_count, batch_size).into_iter().map(|(grid, _)| grid).collect()
     }
 
     /// Adds one round's part of `batch`, which is the traffic of `round_count` rounds.
@@ -188,7 +191,7 @@ impl Traffic {
         let (lanes, grids) = (self.lanes.product, self.list_grids(cell_count, batch_size));
         let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
         let (mut layer_count, mut sum_count, mut sum_lanes) = (0, 0, 1);
-        for (size, count) in list_stages(&grids) {
+        for Stage { block_size: size, block_count: count, table_lanes } in list_stages(&grids) {
             let basis = Basis::choose(size);
             let plane_counts = Vec::from_iter(basis.iter_plane_counts());
             // Each layer transposes, and the last one leaves the blocks in the lanes.
@@ -198,21 +201,25 @@ impl Traffic {
                 batch.add_dealings(Step::Powers, &[self.describe_product([plane_count, rows, columns], lanes)]);
             }
             let power_count = basis.get_power_count();
-            let products = [[power_count, size, count], [1, power_count, count]];
-            batch.add_dealings(Step::Permutations, &products.map(|shape| self.describe_product(shape, lanes)));
+            let products = [([power_count, size, count], table_lanes), ([1, power_count, count], lanes)];
+            batch.add_dealings(Step::Permutations, &products.map(|(shape, lanes)| self.describe_product(shape, lanes)));
             batch.add_equation(&[[count, size]], &[count, 4 * size]);
             layer_count = layer_count.max(plane_counts.len() + 3);
             sum_count += count * power_count.div_ceil(lanes);
             sum_lanes = sum_lanes.max(balance_lanes(power_count, lanes));
         }
         batch.add_opening(Step::PowerSums, sum_count.div_ceil(self.threshold + sum_lanes) * (sum_lanes + 1));
-        let describe_matrices =
-            |grid: &Grid| self.describe_factor([grid.block_size, grid.block_count, grid.block_size], lanes);
+        let describe_matrices = |&StoredGrid { grid, lanes }: &StoredGrid| {
+            let source = self.get_layout([grid.block_size, grid.block_count, grid.block_size], lanes);
+            Transposition { source, lanes, surplus_count: self.threshold }
+        };
         batch.add_dealings(Step::Inversion, &Vec::from_iter(grids.iter().map(describe_matrices)));
-        let describe_positions = |grid: &Grid| self.describe_product([1, grid.block_size, grid.block_count], lanes);
+        let describe_positions = |&StoredGrid { grid, lanes }: &StoredGrid| {
+            self.describe_product([1, grid.block_size, grid.block_count], lanes)
+        };
         batch.add_dealings(Step::Positions, &Vec::from_iter(grids.iter().map(describe_positions)));
         let (products, sums): (Vec<_>, Vec<_>) =
-            grids.iter().map(|grid| ([grid.block_size, grid.block_count], grid.block_size)).unzip();
+            grids.iter().map(|StoredGrid { grid, .. }| ([grid.block_size, grid.block_count], grid.block_size)).unzip();
         batch.add_equation(&products, &sums);
         (batch.layer_count, batch.opening_count) = (layer_count + 4, 1);
         self.add_mean(batch, batch_size);
@@ -224,7 +231,7 @@ impl Traffic {
         let grids = self.list_grids(cell_count, choose_batch_size(cell_count) as usize);
         let mut batch = Self::from_lanes(self.live_count, self.threshold, self.lanes);
         let period = MAILBOX_RESHARE_ROUNDS as usize;
-        for (&grid, round) in grids.iter().flat_map(|grid| (0..period).map(move |round| (grid, round))) {
+        for (grid, round) in grids.iter().flat_map(|stored| (0..period).map(move |round| (stored.grid, round))) {
             batch.keeps_mailboxes = round > 0 && self.lanes.product > self.narrow_lanes;
             batch.keeps_partition = round > 0;
             batch.add_shuffle(grid, cell_count, client_capacity, &[input_lanes], code);

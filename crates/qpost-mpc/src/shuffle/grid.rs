@@ -20,6 +20,13 @@ pub(crate) struct Grid {
     pub block_count: usize,
 }
 
+/// The grid of one preparation, and the most lanes of its results. Fewer lanes need fewer holders, and more bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StoredGrid {
+    pub grid: Grid,
+    pub lanes: usize,
+}
+
 /// The position of a cell in a [`Grid`] before the first stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Slot {

@@ -19,12 +19,12 @@ use qpost_protocol::position::Position;
 use qpost_protocol::table::CIPHERTEXT_ELEMENTS;
 
 use self::bypass::Bypass;
-pub(crate) use self::grid::{Grid, Slot};
+pub(crate) use self::grid::{Grid, Slot, StoredGrid};
 pub use self::input::InputGroup;
 use self::input::{Inputs, reshare_inputs};
 pub(crate) use self::permutation::list_stages;
-pub(crate) use self::powers::Basis;
-pub(crate) use self::prepare::list_grid_lanes;
+pub(crate) use self::powers::{Basis, Stage};
+pub(crate) use self::prepare::BatchLanes;
 pub use self::prepare::{
     MAX_BATCH_SIZE, Preparation, PreparationId, PreparedShuffle, add_slot_margin, choose_batch_size, prepare_shuffles,
 };
@@ -86,7 +86,10 @@ async fn run_shuffle<C: Channel>(
 
     let (grid, Permutations { first, second, positions }) = if preparations.is_empty() {
         let grid = Grid::choose(submission_count, lanes.product);
-        (grid, Permutations::generate_batch(session, &[grid], lanes).await?.remove(0))
+        (
+            grid,
+            Permutations::generate_batch(session, &[StoredGrid { grid, lanes: lanes.product }], lanes).await?.remove(0),
+        )
     } else {
         combine_preparations(preparations, submission_count, client_capacity, threshold)?
     };

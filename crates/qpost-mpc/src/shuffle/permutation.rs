@@ -6,9 +6,9 @@
 
 use qpost_field::{Fp, find_roots_from_power_sums, invert_vandermonde};
 
-use super::grid::Grid;
+use super::grid::{Grid, StoredGrid};
 use super::opening::open_rows;
-use super::powers::compute_powers;
+use super::powers::{Stage, compute_powers};
 use crate::layer::Shared;
 use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
 
@@ -41,7 +41,7 @@ fn sort_keys(powers: Shared, power_sums: &[Vec<Fp>]) -> Result<Shared, MpcError>
 /// Returns the verified permutations of the first stage, `[j, b; i]`, and of the second, `[m, j; b]`, for each of `grids`.
 pub(super) async fn generate_permutations<C: Channel>(
     session: &mut Session<C>,
-    grids: &[Grid],
+    grids: &[StoredGrid],
     lanes: Lanes,
 ) -> Result<Vec<[Shared; 2]>, MpcError> {
     let powers = compute_powers(session, &list_stages(grids), lanes).await?;
@@ -51,8 +51,8 @@ pub(super) async fn generate_permutations<C: Channel>(
     let stages = stages.map(|stage| Ok(crate::lab::weaken_permutations(session, stage?)));
     let stages = stages.collect::<Result<Vec<_>, MpcError>>()?;
     let mut permutations = Vec::new();
-    for (run, stages) in grids.chunk_by(Grid::eq).zip(stages.chunks(2)) {
-        permutations.extend(run.iter().enumerate().map(|(index, grid)| {
+    for (run, stages) in grids.chunk_by(StoredGrid::eq).zip(stages.chunks(2)) {
+        permutations.extend(run.iter().enumerate().map(|(index, StoredGrid { grid, .. })| {
             [(&stages[0], grid.block_count), (&stages[1], grid.block_size)].map(|(blocks, count)| {
                 blocks.as_ref().map(|blocks| blocks.slice_rows(index * count..(index + 1) * count))
             })
@@ -61,13 +61,17 @@ pub(super) async fn generate_permutations<C: Channel>(
     Ok(permutations)
 }
 
-/// Returns the block size and the block count of both stages of each run of equal `grids`, whose blocks are concatenated.
-pub(crate) fn list_stages(grids: &[Grid]) -> Vec<(usize, usize)> {
-    let list_run_stages = |run: &[Grid]| {
-        let Grid { block_size, block_count } = run[0];
-        [(block_size, run.len() * block_count), (block_count, run.len() * block_size)]
+/// Returns both stages of each run of equal `grids`, whose blocks are concatenated.
+pub(crate) fn list_stages(grids: &[StoredGrid]) -> Vec<Stage> {
+    let list_run_stages = |run: &[StoredGrid]| {
+        let StoredGrid { grid: Grid { block_size, block_count }, lanes: table_lanes } = run[0];
+        [(block_size, block_count), (block_count, block_size)].map(|(block_size, count)| Stage {
+            block_size,
+            block_count: run.len() * count,
+            table_lanes,
+        })
     };
-    grids.chunk_by(Grid::eq).flat_map(list_run_stages).collect()
+    grids.chunk_by(StoredGrid::eq).flat_map(list_run_stages).collect()
 }
 
 #[cfg(test)]
@@ -87,10 +91,13 @@ mod tests {
         let (mut network, mut counts) = (MemoryNetwork::new(1), BTreeMap::<Vec<Vec<u32>>, u32>::new());
         for _ in 0..50 {
             let protocol = async |session: &mut Session<_>| {
-                let [_, second] =
-                    generate_permutations(session, &[grid], Lanes { product: 2, check: 1, body: 1, mailbox: 1 })
-                        .await?
-                        .remove(0);
+                let [_, second] = generate_permutations(
+                    session,
+                    &[StoredGrid { grid, lanes: 2 }],
+                    Lanes { product: 2, check: 1, body: 1, mailbox: 1 },
+                )
+                .await?
+                .remove(0);
                 open(session, Step::PowerSums, [&second]).await
             };
             let mut results = network.run_attempt(&servers, ServerId(0), 2, protocol).await;

@@ -16,20 +16,21 @@ fn invert_second_stage(permutations: &Tensor) -> Tensor {
     })
 }
 
-/// Returns the product `[1, i; b]` of the positions of each grid.
+/// Returns the product `[1, i; b]` of the positions of each grid. Its result has the lanes of the first stage.
 async fn factor_positions<C: Channel>(
     session: &mut Session<C>,
-    lanes: Lanes,
     permutations: &[[Shared; 2]],
 ) -> Result<Vec<Product>, MpcError> {
-    let requests = permutations.iter().map(|[first, _]| Request::transpose_factor(lanes, first.clone())).collect();
+    let requests = permutations
+        .iter()
+        .map(|[first, second]| Request::transpose(first.clone(), second.get_layout().lanes))
+        .collect();
     let transposed = run_requests(session, Step::Inversion, requests).await?.results;
-    let factor_grid = |(first, [_, second]): (Shared, &[Shared; 2])| {
-        let block_size = first.get_layout().row_count;
+    let factor_grid = |(first, [original, second]): (Shared, &[Shared; 2])| {
         let factors = first.zip(second.as_ref()).map(|(first, second)| {
             Factors::new(LeftFactor::Dense(first.swap_planes_and_rows()), invert_second_stage(second))
         });
-        (factors, lanes.fit_columns(block_size))
+        (factors, original.get_layout().lanes)
     };
     Ok(transposed.into_iter().zip(permutations).map(factor_grid).collect())
 }
@@ -42,7 +43,7 @@ pub(super) async fn compute_positions<C: Channel>(
     lanes: Lanes,
     permutations: &[[Shared; 2]],
 ) -> Result<Vec<Shared>, MpcError> {
-    let (products, mut checks) = (factor_positions(session, lanes, permutations).await?, ProductChecks::new(lanes));
+    let (products, mut checks) = (factor_positions(session, permutations).await?, ProductChecks::new(lanes));
     let positions = checks.run_layer(session, Step::Positions, &products, Vec::new()).await?;
     checks.verify_all(session).await?;
     Ok(positions)
@@ -71,8 +72,7 @@ mod tests {
         session: &mut Session<C>,
         stages: [Shared; 2],
     ) -> Result<(), MpcError> {
-        let (products, [first, second]) =
-            (factor_positions(session, LANES, std::slice::from_ref(&stages)).await?, stages);
+        let (products, [first, second]) = (factor_positions(session, std::slice::from_ref(&stages)).await?, stages);
         let [expected] = run_layer(
             session,
             Step::Inversion,

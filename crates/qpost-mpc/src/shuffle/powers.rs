@@ -11,7 +11,7 @@ use crate::coin::draw_challenges;
 use crate::layer::{Request, Shared, run_requests};
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights};
 use crate::products::{Equation, Factors, LeftFactor, Product, ProductChecks};
-use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The sharings per tile that are worth one layer fewer.
 const SHARINGS_PER_LAYER: usize = 16;
@@ -21,6 +21,15 @@ const SHARINGS_PER_LAYER: usize = 16;
 pub(crate) struct Basis {
     low_count: usize,
     high_count: usize,
+}
+
+/// The blocks whose keys are drawn together.
+#[derive(Clone, Copy)]
+pub(crate) struct Stage {
+    pub block_size: usize,
+    pub block_count: usize,
+    /// The most lanes of [`Powers::table`].
+    pub table_lanes: usize,
 }
 
 /// The verified powers of one stage's keys. They may have more exponents than a block has keys.
@@ -76,7 +85,7 @@ impl Basis {
     }
 
     /// Returns the products `[e - 1, i; b]` and `[1, e - 1; b]` of the powers in `basis`, `[plane, i; b]`.
-    fn factor_all_powers(self, basis: &Shared, lanes: Lanes) -> [Product; 2] {
+    fn factor_all_powers(self, basis: &Shared, lanes: Lanes, table_lanes: usize) -> [Product; 2] {
         let halves = basis.as_ref().map(|basis| {
             // The constant polynomial 1 shares the zeroth powers.
             let high =
@@ -87,7 +96,10 @@ impl Basis {
         });
         let table = halves.clone().map(|(low, high)| Factors::new(LeftFactor::Diagonal(high), low));
         let sums = halves.map(|(low, high)| Factors::new(LeftFactor::Dense(low), high).with_stripes(self.high_count));
-        [(table, lanes.fit_columns(basis.get_layout().row_count)), (sums, lanes.fit_columns(self.get_power_count()))]
+        [
+            (table, balance_lanes(basis.get_layout().row_count, table_lanes)),
+            (sums, lanes.fit_columns(self.get_power_count())),
+        ]
     }
 
     /// Adds the equations that each power in `table` is the key times the previous one, that it includes `basis`, and that
@@ -136,17 +148,18 @@ async fn run_product_layer<C: Channel>(
     }
 }
 
-/// Draws the keys of stages with the given block size and block count, and returns their powers.
+/// Draws the keys of `stages`, and returns their powers.
 pub(super) async fn compute_powers<C: Channel>(
     session: &mut Session<C>,
-    stages: &[(usize, usize)],
+    stages: &[Stage],
     lanes: Lanes,
 ) -> Result<Vec<Powers>, MpcError> {
-    let bases = Vec::from_iter(stages.iter().map(|&(block_size, _)| Basis::choose(block_size)));
+    let bases = Vec::from_iter(stages.iter().map(|stage| Basis::choose(stage.block_size)));
     let extensions = Vec::from_iter(bases.iter().map(|basis| Vec::from_iter(basis.iter_extensions())));
     // Each extension transposes the tensor, which must end as `[plane, i; b]`.
     let request_keys = |stage: usize| {
-        let ((block_size, block_count), is_even) = (stages[stage], extensions[stage].len().is_multiple_of(2));
+        let (Stage { block_size, block_count, .. }, is_even) =
+            (stages[stage], extensions[stage].len().is_multiple_of(2));
         let shape = if is_even { [1, block_size, block_count] } else { [1, block_count, block_size] };
         Request::randomize(shape, lanes.fit_columns(shape[2]))
     };
@@ -174,8 +187,8 @@ pub(super) async fn compute_powers<C: Channel>(
         }
     }
 
-    let products =
-        Vec::from_iter(bases.iter().zip(&tensors).map(|(basis, tensor)| basis.factor_all_powers(tensor, lanes)));
+    let factor_stage = |index: usize| bases[index].factor_all_powers(&tensors[index], lanes, stages[index].table_lanes);
+    let products = Vec::from_iter((0..stages.len()).map(factor_stage));
     let build_equation = |results: &[Shared], stream: &mut Prf| {
         let mut equation = Equation::default();
         for ((basis, tensor), results) in bases.iter().zip(&tensors).zip(results.chunks(2)) {
@@ -230,7 +243,8 @@ mod tests {
             };
             let results = network.run_attempt(&servers, ServerId(0), 2, async |session| {
                 let lanes = Lanes::choose(10, 10, 2);
-                let (mut checks, products) = (ProductChecks::new(lanes), basis.factor_all_powers(&powers, lanes));
+                let (mut checks, products) =
+                    (ProductChecks::new(lanes), basis.factor_all_powers(&powers, lanes, lanes.product));
                 checks.run_layer_with_equation(session, Step::Powers, &products, Vec::new(), build_equation).await?;
                 checks.verify_all(session).await
             });
@@ -251,7 +265,13 @@ mod tests {
             network.set_configuration(move |config| config.is_robust = is_robust);
             let results = network.run_attempt(&servers, ServerId(19), 4, async |session| {
                 let lanes = Lanes { product: 4, check: 2, body: 1, mailbox: 1 };
-                let Powers { table, sums } = compute_powers(session, &[(24, 2), (24, 3)], lanes).await?.remove(0);
+                let Powers { table, sums } = compute_powers(
+                    session,
+                    &[2, 3].map(|block_count| Stage { block_size: 24, block_count, table_lanes: lanes.product }),
+                    lanes,
+                )
+                .await?
+                .remove(0);
                 let [table, sums] = open(session, Step::PowerSums, [&table, &sums]).await?;
                 let sum_powers = |exponent| table.get_row(0, 1).iter().map(|key| key.pow(exponent)).sum::<Fp>();
                 Ok(sums.get_row(0, 1).into_iter().zip(1..).all(|(sum, exponent)| sum == sum_powers(exponent)))

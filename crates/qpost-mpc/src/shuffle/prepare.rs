@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::{COLUMN_COUNT, get_degree};
+use qpost_protocol::parameters::{COLUMN_COUNT, get_dealer_quorum, get_degree, get_round_quorum};
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
-use super::grid::Grid;
+use super::grid::{Grid, StoredGrid};
 use super::permutation::generate_permutations;
 use super::positions::compute_positions;
 use crate::error::require_argument;
@@ -55,15 +55,21 @@ impl PreparationId {
         self.cell_count > add_slot_margin(submission_count) * 5 / 4 + COLUMN_COUNT
     }
 
-    /// Returns the highest degree of its sharings. It must be valid.
-    pub fn get_degree(&self) -> usize {
-        get_degree(self.threshold, self.lanes)
+    /// Returns the most lanes that its sharings may have.
+    pub fn get_max_lanes(&self) -> usize {
+        self.lanes
+    }
+
+    /// Returns the holders that a shuffle needs. It must be valid.
+    pub fn get_dealer_quorum(&self) -> usize {
+        let Grid { block_size, block_count } = self.get_grid();
+        let lanes = balance_lanes(block_size, self.lanes).max(balance_lanes(block_count, self.lanes));
+        get_dealer_quorum(self.threshold, get_degree(self.threshold, lanes))
     }
 
     /// Returns whether it was made for `threshold` and for at most `client_capacity` cells.
     pub fn is_valid(&self, client_capacity: usize, threshold: usize) -> bool {
-        (1..=usize::from(u16::MAX)).contains(&self.lanes)
-            && (1..=self.lanes).contains(&self.grid_lanes)
+        [self.lanes, self.grid_lanes].iter().all(|lanes| (1..=usize::from(u16::MAX)).contains(lanes))
             && self.threshold == threshold
             && self.cell_count <= client_capacity
     }
@@ -76,6 +82,8 @@ impl PreparationId {
 #[derive(Clone)]
 pub struct Preparation {
     id: PreparationId,
+    /// The servers that have received all its shares.
+    holders: ServerSet,
     /// The fields of [`Permutations`], in their order.
     tensors: Vec<Tensor>,
 }
@@ -94,7 +102,7 @@ impl Permutations {
     /// Computes and verifies those of each of `grids`.
     pub async fn generate_batch<C: Channel>(
         session: &mut Session<C>,
-        grids: &[Grid],
+        grids: &[StoredGrid],
         lanes: Lanes,
     ) -> Result<Vec<Self>, MpcError> {
         let grids = generate_permutations(session, grids, lanes).await?;
@@ -109,6 +117,11 @@ impl Preparation {
     /// Returns the public description.
     pub fn get_id(&self) -> PreparationId {
         self.id
+    }
+
+    /// Returns the servers that have received shares of it. Some may have lost them since.
+    pub fn get_holders(&self) -> &ServerSet {
+        &self.holders
     }
 }
 
@@ -150,11 +163,42 @@ pub fn choose_batch_size(cell_count: usize) -> u64 {
     ((MAX_BATCH_CELLS / cell_count.max(1)) as u64).clamp(2, MAX_BATCH_SIZE)
 }
 
-/// Returns the lanes for which each grid of a batch is chosen. The last ones suit `narrow_lanes`, and are used last. The retry of
-/// a shuffle with wide lanes and the next round thus have a preparation. With batches of under 4, a server keeps those of two batches.
-pub(crate) fn list_grid_lanes(batch_size: usize, lanes: usize, narrow_lanes: usize) -> Vec<usize> {
-    let narrow_count = if batch_size < 4 { 1 } else { 2 };
-    [vec![lanes; batch_size.saturating_sub(narrow_count)], vec![narrow_lanes.min(lanes); narrow_count]].concat()
+/// The product lanes on which a batch depends.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchLanes {
+    /// Those of its attempt.
+    pub attempt: usize,
+    /// Those of an attempt of the same servers without wide lanes.
+    pub narrow: usize,
+    /// Those of an attempt of the fewest servers that can commit.
+    pub outage: usize,
+}
+
+impl BatchLanes {
+    pub fn new(member_count: usize, participant_count: usize, threshold: usize, attempt: usize) -> Self {
+        let choose_lanes = |count| Lanes::choose(member_count, count, threshold).product.min(attempt);
+        Self {
+            attempt,
+            narrow: choose_lanes(participant_count),
+            outage: choose_lanes(get_round_quorum(member_count, threshold)),
+        }
+    }
+
+    /// Returns the grid of each preparation of a batch, and the lanes for which it was chosen.
+    ///
+    /// The last ones are *reserves*, and are used last. Their grid suits narrow lanes, and their results need so few holders that
+    /// they survive an outage. The retry and the next round thus have a preparation. With full batches of under 4, a server
+    /// keeps the reserves of two. A shorter batch has only reserves, since one shuffle may need them all.
+    pub fn list_grids(self, cell_count: usize, batch_size: usize) -> Vec<(StoredGrid, usize)> {
+        let reserve_count = match batch_size {
+            _ if (batch_size as u64) < choose_batch_size(cell_count) => batch_size,
+            ..4 => 1,
+            _ => 2,
+        };
+        let [ordinary, reserve] = [(self.attempt, self.attempt), (self.narrow, self.outage)]
+            .map(|(grid_lanes, lanes)| (StoredGrid { grid: Grid::choose(cell_count, grid_lanes), lanes }, grid_lanes));
+        [vec![ordinary; batch_size - reserve_count], vec![reserve; reserve_count]].concat()
+    }
 }
 
 /// Concatenates the rows of one or more `parts`.
@@ -208,27 +252,53 @@ pub async fn prepare_shuffles<C: Channel>(
 ) -> Result<Vec<Preparation>, MpcError> {
     session.extend_transcript(&("prepare", lanes, cell_count, &serials));
     let SessionConfig { member_count, ref participants, threshold, .. } = session.config;
-    let narrow_lanes = Lanes::choose(member_count, participants.len(), threshold).product;
-    let grid_lanes = list_grid_lanes(serials.clone().count(), lanes.product, narrow_lanes);
-    let grids = Vec::from_iter(grid_lanes.iter().map(|&lanes| Grid::choose(cell_count, lanes)));
+    let batch_lanes = BatchLanes::new(member_count, participants.len(), threshold, lanes.product);
+    let (grids, grid_lanes): (Vec<_>, Vec<_>) =
+        batch_lanes.list_grids(cell_count, serials.clone().count()).into_iter().unzip();
     let result = Permutations::generate_batch(session, &grids, lanes).await;
     let batch = session.abort_on_error(result)?;
     let transcript = session.get_transcript();
-    let create_preparation = |((serial, grid_lanes), Permutations { first, second, positions })| {
-        let has_wide_grid = Some(&Grid::choose(cell_count, grid_lanes)) != grids.last();
-        let tensors = Shared::zip_all([first].into_iter().chain(second).chain([positions])).into_held()?;
+    let create_preparation = |(index, (serial, Permutations { first, second, positions }))| {
+        let (StoredGrid { grid, lanes }, grid_lanes) = (grids[index], grid_lanes[index]);
+        let has_wide_grid = grid != Grid::choose(cell_count, batch_lanes.narrow);
+        let tensors = Shared::zip_all([first].into_iter().chain(second).chain([positions]));
         Some(Preparation {
-            id: PreparationId {
-                serial,
-                transcript,
-                cell_count,
-                lanes: lanes.product,
-                grid_lanes,
-                has_wide_grid,
-                threshold,
-            },
-            tensors,
+            id: PreparationId { serial, transcript, cell_count, lanes, grid_lanes, has_wide_grid, threshold },
+            holders: tensors.get_holders().clone(),
+            tensors: tensors.into_held()?,
         })
     };
-    Ok(serials.zip(grid_lanes).zip(batch).filter_map(create_preparation).collect())
+    Ok(serials.zip(batch).enumerate().filter_map(create_preparation).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::parameters::{WideLanes, get_threshold};
+
+    use super::*;
+
+    #[test]
+    fn reserves_of_a_batch_with_the_fewest_holders_survive_the_deepest_outage() {
+        for member_count in (55..=1000).step_by(5) {
+            let (threshold, cell_count) = (get_threshold(member_count), 10 * member_count);
+            let wide = WideLanes::choose(member_count, threshold).unwrap();
+            let grids =
+                BatchLanes::new(member_count, member_count, threshold, wide.lanes.product).list_grids(cell_count, 8);
+            let survivor_count = wide.receiver_count - (member_count - get_round_quorum(member_count, threshold));
+            let has_survived = |&(StoredGrid { lanes, .. }, grid_lanes)| {
+                let id = PreparationId {
+                    serial: 1,
+                    transcript: [0; 32],
+                    cell_count,
+                    lanes,
+                    grid_lanes,
+                    has_wide_grid: false,
+                    threshold,
+                };
+                id.get_dealer_quorum() <= survivor_count
+            };
+            assert!(grids[6..].iter().all(has_survived), "member_count is {member_count}");
+            assert_eq!(grids[5].0.lanes, wide.lanes.product);
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use qpost_admin::ParameterChanges;
-use qpost_protocol::parameters::{MAILBOX_RESHARE_ROUNDS, WIDE_FAILURE_ROUNDS, WideLanes};
+use qpost_protocol::parameters::{MAILBOX_RESHARE_ROUNDS, WIDE_FAILURE_ROUNDS, WideLanes, get_crash_tolerance};
 use qpost_protocol::{Round, ServerId};
 use qpost_server::{Observer, Phase};
 
@@ -93,6 +93,22 @@ fn crash_of_a_fifth_during_a_wide_attempt_costs_one_retry_and_no_preparation() {
     assert_eq!(attempt_counts, [2, 1, 1, 1, 1]);
     assert_eq!(list_unprepared_attempts(&sizes.lock()), []);
     assert_eq!(list_widths(&sizes.lock())[..3], [true, false, false]);
+}
+
+/// The restarted servers hold no preparation, like those that were late for a batch.
+#[test]
+fn crash_of_30_percent_needs_no_preparation_although_a_tenth_hold_none() {
+    let (mut cluster, sizes) = start_wide_network();
+    cluster.crash_servers(1..7);
+    (1..7).for_each(|server| cluster.restart_server(server));
+    cluster.run_rounds(1);
+    let log = cluster.servers[0].log.clone();
+    cluster.simulation.run_until(2 * ROUND, || log.lock().phase == Some(Phase::Shuffle)).unwrap();
+    cluster.crash_servers(SERVER_COUNT - get_crash_tolerance(SERVER_COUNT)..SERVER_COUNT);
+    let commit_count = log.lock().commits.len();
+    cluster.run_rounds(4);
+    assert!(log.lock().commits.len() >= commit_count + 4, "{:?}", log.lock().commits);
+    assert_eq!(list_unprepared_attempts(&sizes.lock()), []);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Attempts that compute the permutations of several shuffles, some rounds before they are needed.
 
 mod pool;
+mod selection;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -9,14 +10,16 @@ use parking_lot::Mutex;
 use qpost_mpc::{
     Lanes, MAX_BATCH_SIZE, Preparation, PreparationId, add_slot_margin, choose_batch_size, prepare_shuffles,
 };
-use qpost_protocol::parameters::{get_dealer_quorum, get_degree};
+use qpost_protocol::parameters::get_commit_quorum;
 use qpost_protocol::schedule::{LATEST_PREPARATION_ENTRY_TIME, LATEST_PREPARATION_START_TIME, PREPARATION_START_TIME};
-use qpost_protocol::{ClientSet, Round, ServerId, ServerSet};
+use qpost_protocol::{ClientSet, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
 pub use self::pool::MAX_POOL_SIZE;
 use self::pool::PreparationPool;
-use super::lanes::{has_failed_twice, start_session};
+pub use self::selection::select_preparations;
+use self::selection::{get_usable_holder_count, is_valid};
+use super::lanes::start_session;
 use crate::ServerError;
 use crate::attempt::{Attempt, AttemptDriver, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline};
 use crate::context::Context;
@@ -52,11 +55,21 @@ impl Preparations {
 
     /// Waits for a running batch if the pool cannot serve the next shuffle, which has at least `submission_count` submissions.
     pub(super) async fn wait_for_needed_batch(&self, state: &LedgerState, submission_count: usize) {
-        let pool = self.pool.list_unused(state);
-        if pool.iter().map(|preparation| preparation.get_id().get_slot_count()).sum::<usize>() < submission_count {
+        if self.list_usable_ids(state).iter().map(PreparationId::get_slot_count).sum::<usize>()
+            < submission_count.max(1)
+        {
             self.pool.wait_for_batch_end().await;
         }
-        self.pool.wait_if_empty(state).await;
+    }
+
+    /// Returns this server's unused preparations that a leader would accept from their responsive holders.
+    fn list_usable_ids(&self, state: &LedgerState) -> Vec<PreparationId> {
+        let responsive = self.context.get_responsive_servers();
+        let is_usable = |preparation: &&Preparation| {
+            let (id, holder_count) = (preparation.get_id(), preparation.get_holders().intersection(&responsive).len());
+            is_valid(state, &id) && holder_count >= get_usable_holder_count(&id, state.threshold)
+        };
+        self.pool.list_unused(state).iter().filter(is_usable).map(Preparation::get_id).collect()
     }
 
     /// Lets a needed batch precede an overdue shuffle if this server is saturated. Each running pipeline lengthens every
@@ -110,32 +123,24 @@ fn count_clients(state: &LedgerState) -> (usize, usize) {
     (last_count, client_count)
 }
 
-/// A preparation of a smaller membership can have fewer lanes than the frame limits of `state` allow for.
-fn is_valid(state: &LedgerState, id: &PreparationId) -> bool {
-    let min_lanes = Lanes::choose(state.members.len(), state.get_round_quorum(), state.threshold).product;
-    id.is_valid(state.get_parameters().client_capacity, state.threshold)
-        && id.get_degree() >= get_degree(state.threshold, min_lanes)
-}
-
 fn has_allowed_grid(state: &LedgerState, id: &PreparationId) -> bool {
     !id.has_wide_grid || state.commits.narrow_commit_count == 0
 }
 
-/// Returns the number of this server's unused preparations that have half of a new one's margin, are not oversized, and suit the
+/// Returns the number of this server's usable preparations that have half of a new one's margin, are not oversized, and suit the
 /// lanes of the next shuffle.
 fn count_suitable_preparations(preparations: &Preparations, state: &LedgerState) -> u64 {
     let (last_count, client_count) = count_clients(state);
     let slot_count = last_count.midpoint(add_slot_margin(last_count)).min(client_count);
-    let ids = preparations.pool.list_unused(state).into_iter().map(|preparation| preparation.get_id());
-    let ids = ids.filter(|id| has_allowed_grid(state, id));
-    ids.filter(|id| is_valid(state, id) && id.get_slot_count() >= slot_count && !id.is_oversized(last_count)).count()
-        as u64
+    let ids = preparations.list_usable_ids(state).into_iter().filter(|id| has_allowed_grid(state, id));
+    ids.filter(|id| id.get_slot_count() >= slot_count && !id.is_oversized(last_count)).count() as u64
 }
 
 /// The leader's choice.
 #[derive(Serialize, Deserialize)]
 struct BatchDetails {
-    is_full: bool,
+    /// The most preparations of the batch.
+    max_size: u64,
     allows_wide_lanes: bool,
     /// The stage of the leader's ledger, whose latest commit determines the size of the preparations.
     stage: u64,
@@ -152,23 +157,44 @@ async fn count_clients_at_stage(attempt: &Attempt<'_>, stage: u64) -> (usize, us
     count_clients(attempt.state)
 }
 
-/// Computes a full batch if most servers need one, and a single preparation otherwise.
+/// Returns the most preparations of a batch of `round` that most servers need.
+///
+/// A full batch would take links and time from an overdue shuffle, so each overdue round gets one. For a saturated server, every
+/// batch costs about the same.
+fn limit_batch_size(preparations: &Preparations, round: Round) -> u64 {
+    let next_round = preparations.context.get_view().state.get_last_sealed_round().map(|round| round + 1);
+    match next_round.map_or(0, |next_round| round.saturating_sub(next_round)) {
+        overdue_count @ 1.. if !preparations.driver.is_saturated() => overdue_count,
+        _ => MAX_BATCH_SIZE,
+    }
+}
+
+/// Returns the reports for which the leader of a batch waits. Each participant beyond a dealer quorum may fail before a shuffle.
+fn count_awaited_reports(attempt: &Attempt<'_>) -> usize {
+    let (state, candidate_count) = (attempt.state, attempt.get_candidates().len());
+    let Lanes { body, mailbox, .. } = Lanes::choose(state.members.len(), candidate_count, state.threshold);
+    get_commit_quorum(state.members.len(), candidate_count, state.threshold, [body, mailbox])
+}
+
+/// Computes a batch if most servers need one, and a single preparation otherwise.
 async fn compute_batch(preparations: &Preparations, attempt: &Attempt<'_>) -> Result<Vec<Preparation>, AttemptError> {
     let select_details = |reports: &BTreeMap<ServerId, bool>| {
+        let is_needed = 2 * reports.values().filter(|&&is_low| is_low).count() > reports.len();
         Ok(BatchDetails {
-            is_full: 2 * reports.values().filter(|&&is_low| is_low).count() > reports.len(),
+            max_size: if is_needed { limit_batch_size(preparations, attempt.id.round) } else { 1 },
             // The servers can be at different stages, and the ledger does not record failed preparations.
             allows_wide_lanes: attempt.state.commits.narrow_commit_count == 0 && !attempt.has_recent_wide_failure(),
             stage: attempt.context.get_view().state.stage,
         })
     };
     let is_low = preparations.is_pool_low(attempt.state);
-    let manifest = attempt.agree_on_manifest(&is_low, |_| true, select_details).await?;
+    let are_sufficient = |reports: &BTreeMap<_, _>| reports.len() >= count_awaited_reports(attempt);
+    let manifest = attempt.agree_on_manifest(&is_low, are_sufficient, select_details).await?;
     let (last_count, client_count) = count_clients_at_stage(attempt, manifest.inputs.stage).await;
     let (mut session, lanes) = start_session(attempt, &manifest, manifest.inputs.allows_wide_lanes);
     let (first_serial, cell_count) =
         (attempt.id.round * MAX_BATCH_SIZE + 1, add_slot_margin(last_count).min(client_count));
-    let serials = first_serial..first_serial + if manifest.inputs.is_full { choose_batch_size(cell_count) } else { 1 };
+    let serials = first_serial..first_serial + manifest.inputs.max_size.clamp(1, choose_batch_size(cell_count));
     Ok(prepare_shuffles(&mut session, lanes, cell_count, serials).await?)
 }
 
@@ -208,42 +234,4 @@ impl AttemptPipeline for Preparations {
         self.pool.add_batch(run_batch).await;
         Ok(AttemptOutcome::Finished)
     }
-}
-
-/// Returns the oldest preparation with room for `submission_count` cells, oversized ones last, or else several
-/// together, or else none, each with its holders. `pools` has what each server has reported.
-pub fn select_preparations<'a>(
-    attempt: &Attempt<'_>,
-    pools: impl Iterator<Item = (ServerId, &'a Vec<PreparationId>)>,
-    submission_count: usize,
-    has_wide_lanes: bool,
-) -> Vec<(PreparationId, ServerSet)> {
-    let (state, mut candidates) = (attempt.state, BTreeMap::<PreparationId, ServerSet>::new());
-    for (holder, pool) in pools {
-        pool.iter().take(MAX_POOL_SIZE).for_each(|&id| _ = candidates.entry(id).or_default().insert(holder));
-    }
-    // Byzantine servers could otherwise fail every attempt by claiming a preparation that too few others hold.
-    let spare_count = if has_failed_twice(attempt) { state.threshold } else { state.threshold / 4 };
-    candidates.retain(|id, holders| {
-        is_valid(state, id)
-            && (has_wide_lanes || !id.has_wide_grid)
-            && holders.len() >= get_dealer_quorum(state.threshold, id.get_degree()) + spare_count
-    });
-    let sufficient = candidates.iter().filter(|(id, _)| id.get_slot_count() >= submission_count);
-    if let Some((&id, holders)) = sufficient.min_by_key(|(id, _)| id.is_oversized(submission_count)) {
-        return vec![(id, holders.clone())];
-    }
-    let select_compatible = |newest: &PreparationId| {
-        let (mut selected, mut slot_count) = (Vec::new(), 0);
-        for (&id, holders) in candidates.iter().filter(|(id, _)| id.is_compatible(newest)) {
-            selected.push((id, holders.clone()));
-            slot_count += id.get_slot_count();
-            if slot_count >= submission_count {
-                return Some(selected);
-            }
-        }
-        None
-    };
-    // The newest preparation of a batch with wide lanes has another grid than the others.
-    candidates.keys().rev().take(2).find_map(select_compatible).unwrap_or_default()
 }

@@ -3,7 +3,6 @@
 use qpost_mpc::Preparation;
 use tokio::sync::watch;
 
-use super::has_allowed_grid;
 use crate::ledger::LedgerState;
 
 /// The most preparations that a server keeps.
@@ -68,12 +67,5 @@ impl PreparationPool {
 
     pub async fn wait_for_request(&self) {
         _ = self.0.subscribe().wait_for(|pool| pool.is_batch_requested).await;
-    }
-
-    /// Waits for a running batch if no preparation suits the lanes that `state` allows.
-    pub async fn wait_if_empty(&self, state: &LedgerState) {
-        if !self.list_unused(state).iter().any(|preparation| has_allowed_grid(state, &preparation.get_id())) {
-            _ = self.0.subscribe().wait_for(|pool| !pool.is_batch_running).await;
-        }
     }
 }
