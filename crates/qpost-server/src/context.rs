@@ -43,6 +43,8 @@ pub struct Context {
     pub timeouts: Timeouts,
     /// The rate at which this server writes to the others.
     pub link_bytes_per_second: u64,
+    /// The rate at which the others together may write to this server.
+    pub download_bytes_per_second: u64,
     pub prefers_light_work: Arc<AtomicBool>,
     pub observer: Arc<dyn Observer>,
     pub mesh: Mesh,

@@ -36,6 +36,8 @@ pub struct ServerConfig {
     pub listen_address: Option<String>,
     /// The speed of the uplink.
     pub upload_mbit_per_second: Option<NonZeroU32>,
+    /// The speed of the downlink, if it differs.
+    pub download_mbit_per_second: Option<NonZeroU32>,
     /// The most gigabytes that the server sends and receives in a month.
     #[serde(deserialize_with = "deserialize_traffic_limit")]
     pub monthly_traffic_limit_gb: Option<f64>,

@@ -118,6 +118,7 @@ pub async fn run_server_directory(
     let options = ServerOptions {
         listen_address: config.listen_address,
         upload_mbit_per_second: config.upload_mbit_per_second,
+        download_mbit_per_second: config.download_mbit_per_second,
         bootstrap,
         observer,
         ..Default::default()

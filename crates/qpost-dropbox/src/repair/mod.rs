@@ -107,7 +107,7 @@ pub struct RepairConfig {
     pub topic: Topic,
     /// The unit of all rate limits and timeouts.
     pub round_duration: Duration,
-    /// The rate of this server's link.
+    /// The rate of this server's downlink.
     pub link_bytes_per_second: u64,
     /// Counts all bytes at this server's sockets.
     pub traffic: Traffic,

@@ -107,6 +107,7 @@ pub fn run_child(config: &str) -> Result<()> {
             let options = ServerOptions {
                 listen_address,
                 upload_mbit_per_second: announced.uplink,
+                download_mbit_per_second: announced.downlink,
                 bootstrap,
                 observer,
                 ..Default::default()

@@ -190,6 +190,7 @@ impl SimulatedCluster {
             let observer = Arc::new(observer.with_instrumentation(&instrumentation, &environment));
             let options = ServerOptions {
                 upload_mbit_per_second: announced.uplink,
+                download_mbit_per_second: announced.downlink,
                 bootstrap: endpoints.lock().clone(),
                 observer,
                 ..Default::default()

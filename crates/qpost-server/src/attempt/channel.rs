@@ -77,7 +77,7 @@ impl<'a> AttemptChannel<'a> {
             present: participants,
             absent: Vec::new(),
             seen_attempt_change_count: None,
-            traffic_sample: TrafficSample::new(&attempt.context.traffic),
+            traffic_sample: TrafficSample::new(attempt.context),
         }
     }
 

@@ -38,8 +38,8 @@ pub struct LinkStatus {
 pub struct Links(pub BTreeMap<ServerId, LinkStatus>);
 
 impl Links {
-    pub fn get_rates(&self) -> BTreeMap<ServerId, u64> {
-        self.0.iter().map(|(&id, status)| (id, status.bytes_per_second)).collect()
+    pub fn get_download_rates(&self) -> BTreeMap<ServerId, u64> {
+        self.0.iter().map(|(&id, status)| (id, status.download_bytes_per_second)).collect()
     }
 
     /// Returns the result of `get_rate` that `index` servers are below, or the highest one.
@@ -76,7 +76,7 @@ impl Links {
     pub fn describe_rates(&self, light_servers: &ServerSet) -> LinkRates {
         let receivers = self.0.iter().filter(|&(&id, _)| !light_servers.contains(id));
         let download_rates = Vec::from_iter(receivers.map(|(_, status)| status.download_bytes_per_second));
-        LinkRates::new(self.get_rates().into_values().collect(), &download_rates)
+        LinkRates::new(self.0.values().map(|status| status.bytes_per_second).collect(), &download_rates)
     }
 
     pub fn find_lagging_servers(&self) -> ServerSet {

@@ -98,7 +98,7 @@ impl Attempt<'_> {
             (self.context.traffic.get_totals().bytes_sent, self.context.parameters.get_round_duration());
         let status = LinkStatus {
             bytes_per_second: self.context.link_bytes_per_second,
-            download_bytes_per_second: self.context.link_bytes_per_second,
+            download_bytes_per_second: self.context.download_bytes_per_second,
             is_lagging,
             prefers_light_work,
             upload_kilobytes: self.driver.history.measure_upload(total_bytes, round_duration),

@@ -47,6 +47,8 @@ pub struct ServerOptions {
     /// The speed of the uplink, to which messages to other servers are paced. The default is 20 for rounds of 60 s,
     /// and proportionally more for shorter ones.
     pub upload_mbit_per_second: Option<NonZeroU32>,
+    /// The speed of the downlink, to which other servers pace their messages. The default is that of the uplink.
+    pub download_mbit_per_second: Option<NonZeroU32>,
     /// Receives events and the status.
     pub observer: Arc<dyn Observer>,
     /// Counts the bytes at the server's sockets.
@@ -61,6 +63,7 @@ impl Default for ServerOptions {
             listen_address: None,
             bootstrap: Vec::new(),
             upload_mbit_per_second: None,
+            download_mbit_per_second: None,
             observer: Arc::new(()),
             traffic: Traffic::default(),
             prefers_light_work: Arc::default(),
@@ -76,6 +79,7 @@ struct Process {
     identity: Identity,
     bootstrap: Vec<Endpoint>,
     upload_mbit_per_second: Option<NonZeroU32>,
+    download_mbit_per_second: Option<NonZeroU32>,
     observer: Arc<dyn Observer>,
     mesh: Mesh,
     inbound_queue: Arc<InboundQueue>,
@@ -196,6 +200,7 @@ impl Process {
             identity,
             bootstrap,
             upload_mbit_per_second: options.upload_mbit_per_second,
+            download_mbit_per_second: options.download_mbit_per_second.or(options.upload_mbit_per_second),
             observer,
             mesh,
             inbound_queue,

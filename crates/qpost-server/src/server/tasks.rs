@@ -90,6 +90,7 @@ pub(super) async fn start_tasks(
         identity,
         timeouts,
         link_bytes_per_second: pacing.bytes_per_second,
+        download_bytes_per_second: get_pacing_rate(process.download_mbit_per_second, round_duration),
         prefers_light_work: process.prefers_light_work.clone(),
         observer: process.observer.clone(),
         mesh: mesh.clone(),
@@ -172,7 +173,7 @@ pub(super) async fn start_tasks(
             prefers_light_work: context.prefers_light_work.load(std::sync::atomic::Ordering::Relaxed),
         })
     };
-    let link_bytes_per_second = pacing.bytes_per_second;
+    let link_bytes_per_second = context.download_bytes_per_second;
     let repair_config = RepairConfig {
         own_id: id,
         topic: Topic::Repair as u8,

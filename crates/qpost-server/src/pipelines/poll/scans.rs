@@ -150,7 +150,7 @@ impl<'a> PacedSender<'a> {
     async fn wait_for_space(&mut self) -> bool {
         let context = &self.polls.context;
         let (mut sample, busy_rate) =
-            (TrafficSample::new(&context.traffic), BUSY_UTILIZATION * context.link_bytes_per_second as f64);
+            (TrafficSample::new(context), BUSY_UTILIZATION * context.link_bytes_per_second as f64);
         let count_queued_bytes = |gateway| match context.mesh.get_priority_bytes(gateway, Topic::Reply.get_priority()) {
             byte_count @ 1.. if !context.mesh.get_unresponsive_peers().contains(gateway) => byte_count,
             _ => 0,

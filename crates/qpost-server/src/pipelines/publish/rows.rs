@@ -223,7 +223,7 @@ async fn receive_rows(
     let min_request_interval = context.timeouts.message + transfer_time.min(context.timeouts.step / 2);
     let mut request_interval = context.mesh.get_timeout_factor() * min_request_interval;
     let mut request_time = Instant::now() + request_interval;
-    let (mut traffic_sample, start) = (TrafficSample::new(&context.traffic), Instant::now());
+    let (mut traffic_sample, start) = (TrafficSample::new(context), Instant::now());
     let senders = list_first_senders(state, layout, context.id).into_iter().filter(|_| is_commit_new);
     let connection_ids = senders.filter_map(|id| Some((id, context.mesh.get_connection_id(id)?)));
     let mut arrivals = Arrivals::new(threshold, connection_ids.collect());

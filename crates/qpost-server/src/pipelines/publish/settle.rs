@@ -102,7 +102,7 @@ async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Opti
 /// Leaves the rows of the latest commit to their exchange for one step timeout, or for up to a round while the link is busy.
 /// Their shares are then queued, and repair would send them a second time.
 async fn wait_for_row_exchange(publisher: &Publisher, state: &LedgerState) {
-    let (context, mut sample) = (&publisher.context, TrafficSample::new(&publisher.context.traffic));
+    let (context, mut sample) = (&publisher.context, TrafficSample::new(&publisher.context));
     for _ in 0..MAX_EXCHANGE_TIMEOUTS {
         let has_rows = timeout(context.timeouts.step, wait_for_rows(publisher, state)).await.is_ok();
         if has_rows
