@@ -55,6 +55,8 @@ fn run_delivers_every_message_although_a_server_dies_in_the_shuffle() {
 
     let table = fs::read_to_string(directory.join("table")).unwrap();
     assert!(table.contains("| 1 server_kill |") && table.contains("| Until 90% had committed | Fast |"), "{table}");
+    assert!(!run_lab(directory, &format!("{arguments} --time-table table")).status.success());
+    assert_eq!(fs::read_to_string(directory.join("table")).unwrap(), table);
     // A run that is killed leaves a prefix of its record.
     let record = fs::read(directory.join("run/record.jsonl.gz")).unwrap();
     fs::write(directory.join("prefix"), &record[..record.len() * 3 / 4]).unwrap();

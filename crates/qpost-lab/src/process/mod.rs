@@ -154,8 +154,6 @@ impl RunOptions {
 /// No child outlives the call.
 pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOptions) -> Result<Record> {
     options.validate_ranges()?;
-    // An unwritable path must not show only at the end of a long run.
-    options.time_table.as_ref().map_or(Ok(()), |path| write_file(path, |_| Ok(())))?;
     if let Some(event) = workload.events.iter().find(|event| event.action.is_simulation_only()) {
         bail!("only `simulate` can apply the event {}", serde_json::to_string(event)?);
     }
@@ -163,6 +161,9 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
     ensure!(!has_committee_kill || options.host.is_none(), "a committee_kill event needs a run on one machine");
     let mut cluster = ProcessCluster::start_nodes(executable, workload, options)?;
     let shard = options.find_shard()?;
+    let time_table = options.time_table.as_ref().filter(|_| shard.servers.index.is_some());
+    // An unwritable path must not show only at the end of a long run. A refused run has kept an earlier table by now.
+    time_table.map_or(Ok(()), |path| write_file(path, |_| Ok(())))?;
     let driver_options = DriverOptions {
         genesis_timeline: cluster.manifest.genesis_timeline,
         shard,
@@ -175,7 +176,7 @@ pub fn run_processes(executable: &Path, workload: &Workload, options: &RunOption
     };
     let result = replay_workload(&mut cluster, workload, &driver_options);
     drop(cluster);
-    if let Some(path) = options.time_table.as_ref().filter(|_| shard.servers.index.is_some()) {
+    if let Some(path) = time_table {
         let write_table = |record: &Record| write_time_table(path, &[record], None);
         let written = match &result {
             Ok(record) => write_table(record),
