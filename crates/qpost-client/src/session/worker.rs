@@ -3,6 +3,7 @@
 //! A job may take any time or fail, because no request waits for it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use qpost_field::Fp;
@@ -31,6 +32,9 @@ use crate::store::{
     ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, SubmissionEpoch,
     Transaction, USAGE,
 };
+
+/// The rounds after the start of an epoch in which a client that is online gets it.
+const EPOCH_ADOPTION_ROUNDS: Round = 2;
 
 /// The polls of one fetch, by column. It stays empty if they miss the deadline, and the fetch then has only dummies.
 pub type SharedPolls = Arc<OnceLock<[Option<Poll>; COLUMN_COUNT]>>;
@@ -104,8 +108,8 @@ struct Submissions {
     was_saved: Option<bool>,
     /// The line count of the latest confirmation of this session, or 0.
     line_count: u64,
-    /// The view of the latest submission of this session, and the first round that has used its epoch.
-    latest_view: Option<(Arc<View>, Round)>,
+    /// The view of the latest submission of this session, and the latest consecutive rounds that have used its epoch.
+    latest_view: Option<(Arc<View>, RangeInclusive<Round>)>,
 }
 
 pub struct Worker {
@@ -439,12 +443,19 @@ impl Worker {
     /// Resends the unresolved cells of the previous epoch if that of `view` has under an input quorum of its key holders. The
     /// confirmation that reports them as lost needs a fetch in the new epoch, and so comes a round later.
     ///
-    /// A cell that is itself a resend waits for it, since the returning key holders may have delivered the original.
+    /// A cell that is itself a resend waits for it, since the returning key holders may have delivered the original. So does
+    /// every cell of a client that has missed a round or an epoch, or gets the epoch late: it was probably delivered during that absence.
     fn resend_stranded_cells(&mut self, records: &mut Transaction, view: &Arc<View>, id: SubmissionId) -> Result<()> {
         let Submissions { pending, latest_view, .. } = self.get_mailbox(id);
-        let previous = latest_view.take_if(|(latest, _)| latest.epoch.number != view.epoch.number);
-        latest_view.get_or_insert_with(|| (view.clone(), id.round));
-        let Some((previous, first_round)) = previous else { return Ok(()) };
+        let previous =
+            latest_view.take().filter(|(_, rounds)| (*rounds.start()..=rounds.end() + 1).contains(&id.round));
+        let same_epoch = previous.as_ref().filter(|(previous, _)| previous.epoch.number == view.epoch.number);
+        *latest_view = Some((view.clone(), same_epoch.map_or(id.round, |(_, rounds)| *rounds.start())..=id.round));
+        let Some((previous, rounds)) = previous.filter(|(previous, _)| {
+            previous.epoch.number + 1 == view.epoch.number && id.round <= view.epoch.first_round + EPOCH_ADOPTION_ROUNDS
+        }) else {
+            return Ok(());
+        };
         let is_remaining = |holder: &&KeyHolder| view.epoch.find_holder_index(holder.id).is_some();
         if previous.epoch.holders.iter().filter(is_remaining).count() >= previous.epoch.get_input_quorum() {
             return Ok(());
@@ -453,7 +464,7 @@ impl Worker {
             let mut lost = pending.lost.values().filter(|(lost, _)| lost.peer == payload.peer);
             !lost.any(|(lost, _)| lost.part_keys.iter().any(|key| payload.part_keys.contains(key)))
         };
-        let unresolved = pending.unresolved.iter().filter(|(round, _)| (first_round..id.round).contains(round));
+        let unresolved = pending.unresolved.iter().filter(|(round, _)| (*rounds.start()..id.round).contains(round));
         let stranded = unresolved.filter(|(_, payload)| payload.as_ref().is_some_and(is_original));
         let ids = Vec::from_iter(stranded.map(|(&round, _)| SubmissionId { round, ..id }));
         ids.into_iter().try_for_each(|stranded_id| self.record_lost_submission(records, stranded_id, view, id.round))

@@ -127,6 +127,38 @@ fn message_is_not_resent_after_the_late_delivery_of_its_first_submission() {
     assert_eq!(cluster.clients[0].1.lock().resend_count, 1, "a delivered message was resent");
 }
 
+/// The sender keeps running, and the absent recipient sends no receipt.
+#[test]
+fn message_that_is_delivered_while_its_sender_is_absent_is_not_resent_after_a_change_of_turn() {
+    for is_suspended in [false, true] {
+        let mut cluster = Cluster::start_network(9, 10, ParameterChanges::default());
+        cluster.stop_client(1);
+        change_turn(&mut cluster, 0..0, 0..3);
+        cluster.run_rounds(6);
+        cluster.send_text(0, 1);
+        cluster.wait_until_saved(1);
+        let (host, server_hosts) =
+            (cluster.clients[0].0, Vec::from_iter(cluster.servers.iter().map(|server| server.host)));
+        match is_suspended {
+            true => cluster.simulation.pause_host(host),
+            false => cluster.simulation.partition_hosts(&[host], &server_hosts),
+        }
+        cluster.run_rounds(3);
+        change_turn(&mut cluster, 0..3, 3..6);
+        match is_suspended {
+            true => cluster.simulation.resume_host(host),
+            false => {
+                cluster.run_rounds(3);
+                cluster.simulation.heal_partitions();
+            }
+        }
+        cluster.run_rounds(5);
+        assert_eq!(cluster.clients[0].1.lock().resend_count, 0, "W1072: is_suspended is {is_suspended}");
+        cluster.start_client(1);
+        cluster.assert_all_read(12);
+    }
+}
+
 /// The change strands both texts. Recipients of different parities poll in different rounds.
 #[test]
 fn texts_that_a_late_change_of_turn_strands_are_read_within_six_rounds() {

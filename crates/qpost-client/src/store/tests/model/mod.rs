@@ -170,6 +170,13 @@ fn no_text_is_withheld_needlessly_after_three_moves() {
 }
 
 #[test]
+#[should_panic(expected = "W1074")]
+fn text_with_a_retracted_header_reports_no_deleted_predecessor_as_missing() {
+    let violation = find_violation(&Scenario::generate_with_moves(2_000_161), None);
+    assert_ne!(violation, Some(Invariant::ExactMissingCount), "W1074");
+}
+
+#[test]
 fn text_waits_with_its_old_header_after_a_release_has_reordered_it() {
     assert_eq!(find_violation(&Scenario::generate_with_moves(1_000_158), None), None);
 }
