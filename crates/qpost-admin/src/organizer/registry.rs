@@ -72,6 +72,12 @@ impl Invitee {
         !matches!(self.revocation, Revocation::None | Revocation::Online(OnlineRevocation::Reinstated(_)))
     }
 
+    /// Returns whether the invitation has expired at `unix_millis`, and is not known to be used. An operator grant never expires.
+    pub fn is_expired(&self, unix_millis: u64) -> bool {
+        let is_used = self.has_joined || self.endpoint.is_some() || self.revocation != Revocation::None;
+        self.is_active() && !is_used && !self.is_slot && self.expiry_unix_millis < unix_millis
+    }
+
     /// Returns whether the invitee cannot be reinstated.
     pub(super) fn is_revoked_permanently(&self) -> bool {
         matches!(self.revocation, Revocation::Signed | Revocation::Confirmed)

@@ -25,6 +25,8 @@ pub struct RosterImport {
     pub revoked_names: Vec<String>,
     /// The operators that have more slots than their rows state. An outdated sheet must not revoke a server.
     pub unreduced_names: Vec<String>,
+    /// The skipped rows whose invitations have expired, and are not known to be used.
+    pub expired_count: usize,
 }
 
 /// Returns whether `name` is the label of a spreadsheet's total row.
@@ -136,6 +138,16 @@ impl Organizer {
 
     /// Invites each client in `sheet` whose name was never invited, or none if a row is invalid or contradicts an invitation.
     pub fn import_clients(&mut self, sheet: &Sheet, lifetime: Duration) -> Result<RosterImport, AdminError> {
+        self.import_client_rows(sheet, lifetime, false)
+    }
+
+    /// Like [`Self::import_clients`]. If it `renews_expired`, it also replaces each row's invitation that [`Invitee::is_expired`].
+    pub fn import_client_rows(
+        &mut self,
+        sheet: &Sheet,
+        lifetime: Duration,
+        renews_expired: bool,
+    ) -> Result<RosterImport, AdminError> {
         let (rows, known) =
             (list_named_rows(sheet, &self.registry.clients)?, ActiveInvitees::new(&self.registry, SheetKind::Clients));
         let revoked_names = known.list_revoked_names(&rows);
@@ -165,8 +177,14 @@ impl Organizer {
         let (new_rows, mut repeated_rows): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|(name, _)| known.find_invitees(name).is_none());
         let is_unused = |mailboxes: &[&Invitee]| mailboxes.first().is_some_and(|mailbox| !mailbox.has_joined);
+        let (unix_millis, mut expired_count) = (self.environment.clock.get_unix_millis(), 0);
         repeated_rows.retain(|(name, _)| {
-            self.is_token_unwritten(SheetKind::Clients, name) && known.find_invitees(name).is_some_and(is_unused)
+            let mailboxes = known.find_invitees(name).unwrap_or_default();
+            let is_expired = mailboxes.first().is_some_and(|mailbox| mailbox.is_expired(unix_millis));
+            let is_repeated = (is_expired && renews_expired)
+                || (self.is_token_unwritten(SheetKind::Clients, name) && is_unused(mailboxes));
+            expired_count += usize::from(is_expired && !is_repeated);
+            is_repeated
         });
         let (clients, mut rows): (Vec<_>, Vec<_>) = new_rows.into_iter().map(parse_row).collect::<Result<_, _>>()?;
         self.registry.get_parameters()?;
@@ -195,6 +213,7 @@ impl Organizer {
             known_count: sheet.rows.len() - invitations.len(),
             revoked_names,
             unreduced_names: Vec::new(),
+            expired_count,
         })
     }
 
@@ -240,6 +259,7 @@ impl Organizer {
             known_count: sheet.rows.len() - grants.len(),
             revoked_names,
             unreduced_names,
+            expired_count: 0,
         })
     }
 }

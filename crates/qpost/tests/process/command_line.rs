@@ -56,6 +56,37 @@ fn found_network(root: &Path) {
 }
 
 #[test]
+fn expired_invitations_are_listed_and_renewed_from_their_sheet() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    found_network(root);
+    let mut environment = open_environment(&root.join("organizer")).unwrap();
+    environment.clock = environment.clock.with_offset(-60_000);
+    let names = ["ana", "ben", "revoked", "omitted"].map(String::from);
+    Organizer::open(&environment).unwrap().invite_clients(&names, Duration::ZERO).unwrap();
+    run_qpost(root, "network invite-client --dir organizer --name valid");
+    run_qpost(root, "network revoke --dir organizer --client revoked");
+    std::fs::write(root.join("sheet.csv"), "name\nana\nben\nrevoked\nvalid").unwrap();
+    let list_states = || {
+        crate::support::list_strings(
+            &crate::support::query_json(root, "network list --dir organizer")["clients"],
+            "state",
+        )
+        .join(" ")
+    };
+    assert_eq!(list_states(), "expired expired revoking expired invited");
+
+    let import_arguments = "network invite-clients --dir organizer --csv sheet.csv";
+    let remark = String::from_utf8(create_command(root, import_arguments).output().unwrap().stderr).unwrap();
+    assert!(remark.contains("Invited 0") && remark.contains("2 of those have expired"), "{remark}");
+    let output = run_qpost(root, &format!("{import_arguments} --renew-expired"));
+    let rows = Vec::from_iter(output.lines().skip(1).map(|line| line.split_once(',').unwrap()));
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.0)), ["ana", "ben"]);
+    run_qpost(root, &format!("client init --dir client {}", rows[1].1));
+    assert_eq!(list_states(), "invited invited revoking expired invited");
+}
+
+#[test]
 fn expired_invitation_is_named_and_can_be_reissued() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();

@@ -100,6 +100,9 @@ pub enum NetworkCommand {
         /// The title of the column that holds the names
         #[arg(long, value_name = "TITLE", default_value = "name")]
         column: String,
+        /// Also replace the expired invitations of the rows that have not joined; run `import-members` first
+        #[arg(long)]
+        renew_expired: bool,
     },
     /// Replace an unused invitation that was lost or has expired, and sign the order that ends it, as FILE.order beside --output
     Reissue {

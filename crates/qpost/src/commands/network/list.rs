@@ -3,6 +3,7 @@
 use anyhow::Result;
 use qpost_admin::{Invitee, Organizer, Revocation};
 use qpost_protocol::revocation::OnlineRevocation;
+use qpost_runtime::Clock;
 use serde::Serialize;
 use serde_json::json;
 
@@ -23,6 +24,7 @@ struct Row<'a> {
 }
 
 fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
+    let unix_millis = Clock::from_system().get_unix_millis();
     let rows = invitees.iter().enumerate().map(|(id, invitee)| {
         let address = invitee.endpoint.as_ref().map(|endpoint| endpoint.address.as_str());
         let state = match invitee.revocation {
@@ -34,6 +36,7 @@ fn list_rows(invitees: &[Invitee]) -> Vec<Row<'_>> {
             Revocation::None if invitee.is_absent => "absent",
             Revocation::None if address.is_some() => "confirmed",
             Revocation::None if invitee.has_joined => "joined",
+            Revocation::None if invitee.is_expired(unix_millis) => "expired",
             Revocation::None => "invited",
         };
         let is_revoked_online = invitee.is_revoked() && matches!(invitee.revocation, Revocation::Online(_));

@@ -76,11 +76,16 @@ pub fn run_network(command: NetworkCommand) -> Result<()> {
             let owner = load_token(&request)?;
             write_signed(&signing, |organizer| orders::sign_mailboxes(organizer, &owner, mailboxes))
         }
-        NetworkCommand::InviteClients { invitation, sheet, column } => write_signed(&invitation.signing, |organizer| {
-            let (sheet, _spinner) =
-                (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));
-            Ok(describe_import(organizer.import_clients(&sheet, invitation.get_lifetime())?, "clients"))
-        }),
+        NetworkCommand::InviteClients { invitation, sheet, column, renew_expired } => {
+            write_signed(&invitation.signing, |organizer| {
+                let (sheet, _spinner) =
+                    (Sheet::read_file(&sheet.csv, &column, &sheet.encoding)?, start_spinner("Signing invitations"));
+                Ok(describe_import(
+                    organizer.import_client_rows(&sheet, invitation.get_lifetime(), renew_expired)?,
+                    "clients",
+                ))
+            })
+        }
         NetworkCommand::Reissue { invitation, target } => reissue_invitation(&invitation, &target),
         NetworkCommand::Revoke { signing, targets } => {
             write_signed(&signing, |organizer| orders::sign_revocation(organizer, &targets))
@@ -205,7 +210,13 @@ fn open_organizer(directory: &Path) -> Result<(Organizer, DirectoryLock)> {
 
 /// Returns the output of an import and its remark.
 fn describe_import(import: RosterImport, kind: &str) -> (String, String) {
-    let RosterImport { output, new_count, known_count, revoked_names, unreduced_names } = import;
+    let RosterImport { output, new_count, known_count, revoked_names, unreduced_names, expired_count } = import;
+    let expired = match expired_count {
+        0 => String::new(),
+        count => format!(
+            " {count} of those have expired, and are not known to have joined; after `qpost network import-members`, --renew-expired replaces them."
+        ),
+    };
     let unreduced = match unreduced_names.is_empty() {
         true => String::new(),
         false => {
@@ -217,7 +228,7 @@ fn describe_import(import: RosterImport, kind: &str) -> (String, String) {
     (
         output,
         format!(
-            "Invited {new_count} {kind}, and skipped {known_count} that were invited before.{revoked}{unreduced} {SECRET_REMARK}"
+            "Invited {new_count} {kind}, and skipped {known_count} that were invited before.{expired}{revoked}{unreduced} {SECRET_REMARK}"
         ),
     )
 }
