@@ -21,6 +21,8 @@ const MAX_OWNER_LOOKUPS: usize = 256;
 /// If at least [`MIN_GROUP_SIZE`] clients reach this count, it suffices for those with half of their median.
 const MIN_GROUP_FLOOD_CELLS: u32 = 8;
 const MIN_GROUP_SIZE: usize = 20;
+/// An accepted contact with fewer unread cells is no flooder, because the client reads as fast as it writes.
+const MIN_BACKLOG_CELLS: u32 = 8;
 
 /// What the status says about sending mailboxes.
 #[derive(Default, Serialize, Deserialize)]
@@ -35,6 +37,9 @@ pub(super) struct SenderRecords {
     /// By the same clients, the parts that their incomplete texts lack.
     #[serde(skip)]
     missing_part_counts: BTreeMap<ClientId, u32>,
+    /// Those of the same clients that the user has accepted.
+    #[serde(skip)]
+    accepted_ids: Vec<ClientId>,
 }
 
 impl SenderRecords {
@@ -90,6 +95,13 @@ impl Backlog {
         Ok(())
     }
 
+    /// Records which of the clients that [`Self::update_senders`] has found with many cells the user has accepted.
+    pub fn update_accepted_senders(&mut self, is_accepted: impl Fn(ClientId) -> Result<bool>) -> Result<()> {
+        let ids = self.senders.file_cell_counts.keys().map(|&id| Ok(is_accepted(id)?.then_some(id)));
+        self.senders.accepted_ids = ids.filter_map(Result::transpose).collect::<Result<_>>()?;
+        Ok(())
+    }
+
     /// Determines the mailboxes that flood in `round`.
     pub fn record_floods(&mut self, round: Round) {
         let counts = self.cells.count_recent_cells(round);
@@ -113,7 +125,13 @@ impl Backlog {
         let group_counts = totals.iter().map(|(&owner, &total)| count_group_cells(owner, total));
         let mut group_counts = Vec::from_iter(group_counts.filter(|&count| count >= MIN_GROUP_FLOOD_CELLS));
         group_counts.sort_unstable();
-        let is_flooder = |owner| match (group_counts.len(), totals[&owner]) {
+        let is_flooder = |owner: Option<_>| match (group_counts.len(), totals[&owner]) {
+            (_, total)
+                if total < get_count(&finished_counts, owner) + MIN_BACKLOG_CELLS
+                    && owner.is_some_and(|id| self.senders.accepted_ids.contains(&id)) =>
+            {
+                false
+            }
             (size @ MIN_GROUP_SIZE.., total) => {
                 count_group_cells(owner, total)
                     >= (group_counts[size / 2] / 2).clamp(MIN_GROUP_FLOOD_CELLS, MIN_FLOOD_CELLS)

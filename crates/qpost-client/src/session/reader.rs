@@ -180,6 +180,7 @@ impl Reader {
         let find_owner_id =
             |mailbox| Ok(find_owner(records, &self.files.open_directory()?, mailbox)?.map(|owner| owner.id));
         self.backlog.update_senders(round, find_owner_id, |owner| records.count_file_cells(owner, round))?;
+        self.backlog.update_accepted_senders(|owner| records.is_accepted_contact(owner))?;
         self.backlog.update_missing_parts(|owner| records.count_missing_parts(owner, round))
     }
 

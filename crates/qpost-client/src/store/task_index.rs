@@ -109,6 +109,11 @@ impl Peer {
 }
 
 impl<Raw: Readable> Records<Raw> {
+    /// Returns whether `id` is a known contact that [`Peer::is_accepted`].
+    pub fn is_accepted_contact(&self, id: ClientId) -> Result<bool> {
+        Ok(self.find_contact(id)?.is_some() && self.get_peer(id)?.is_accepted())
+    }
+
     /// Returns the peers whose `task` has a due value of at most `max_due`.
     pub(super) fn list_due_peers(&self, task: Task, max_due: u64) -> Result<Vec<ClientId>> {
         self.list_values(TASK_INDEX, (task as u64, 0, 0)..=(task as u64, max_due, u64::MAX), usize::MAX)

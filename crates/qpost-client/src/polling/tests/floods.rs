@@ -264,6 +264,18 @@ fn steady_flood_of_texts_is_named_after_a_small_file() {
     assert_eq!(model.backlog.list_flooders().len(), 1, "W791");
 }
 
+#[test]
+fn accepted_contact_with_a_backlog_of_texts_is_named() {
+    let mut model = return_after_flood(200, &[], 200, 10);
+    while model.unread.len() > 175 {
+        model.run_round(0);
+    }
+    model.backlog.update_senders(model.inputs.round, |mailbox| Ok(Some(mailbox)), |_| Ok(0)).unwrap();
+    model.backlog.update_accepted_senders(|_| Ok(true)).unwrap();
+    model.backlog.record_floods(model.inputs.round);
+    assert_eq!(model.backlog.list_flooders().len(), 1);
+}
+
 /// The text has 17 cells, and the photo's 25 follow them.
 #[test]
 fn sender_of_a_long_text_and_a_photo_is_no_flooder() {

@@ -234,3 +234,19 @@ fn reading_is_complete_only_with_a_recent_mailbox_reply_and_no_waiting_cell() {
     network.run_rounds(12.0);
     assert_eq!(network.get_status(1).reading, ReadingProgress::Unchecked, "the latest authentic reply is outdated");
 }
+
+#[test]
+fn sender_of_one_text_per_round_is_a_flooder_unless_it_is_accepted() {
+    for is_accepted in [false, true] {
+        let (mut network, mut is_named) = (Network::new(2), false);
+        if is_accepted {
+            network.accept_contact(1, 0);
+        }
+        for index in 0..30 {
+            network.queue_message(0, 1, &format!("update {index}"));
+            network.run_rounds(1.0);
+            is_named |= !network.get_status(1).flooders.is_empty();
+        }
+        assert_eq!(is_named, !is_accepted);
+    }
+}
