@@ -37,7 +37,8 @@ log, so a restart does not undo it, and `server status` needs no flag from the p
 ## Not solved
 
 - Anybody who sends bytes to a server can use up its limit.
-- Servers with equal limits and reset days pause together. The monitor's margin shows that only once they have left.
+- Servers with equal limits and reset days pause together. The monitor names those that ask for light work, but its margin counts them until they have left.
+- The monitor calls a departed server paused only if its history has that server's request for light work. A reason in the ledger's record of the departure would need no history.
 
 ## The behavior in detail
 

@@ -179,6 +179,8 @@ pub struct HealthReport {
     pub commits: Vec<CommitRecord>,
     /// The hash of the server's [`AdmissionList`].
     pub admissions_digest: Digest,
+    /// Whether the server uses its monthly traffic limit too fast, and so asks for light work and may pause.
+    pub is_traffic_limited: bool,
 }
 
 /// A server that is or was a member.

@@ -230,7 +230,14 @@ fn list_total_alerts(health: &NetworkHealth, totals: &NetworkTotals) -> Vec<(Sev
     if lost_count > member_count / CHURN_DIVISOR {
         let plural = if lost_count == 1 { "" } else { "s" };
         let condition = format!("the network has lost {lost_count} server{plural} within a day");
-        alerts.push((Severity::Warning, condition, "ask their operators, listed below, to restart or replace them"));
+        let action = match health.servers.iter().filter(|server| server.is_paused()).count() {
+            0 => "ask their operators, listed below, to restart or replace them",
+            count if count < lost_count => {
+                "those at their traffic limit return by themselves; ask the operators of the others, listed below, to restart or replace them"
+            }
+            _ => "they return by themselves when their monthly traffic limits reset; their operators can raise those",
+        };
+        alerts.push((Severity::Warning, condition, action));
     }
     let idle_rounds = count_idle_rounds(health, totals);
     let recent_rounds = &health.rounds[health.rounds.len().saturating_sub(ABORT_WINDOW_ROUNDS)..];

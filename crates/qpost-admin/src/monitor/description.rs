@@ -46,6 +46,14 @@ impl NetworkHealth {
                 ("unread mail is kept for", describe_duration(retention)),
             ]);
         }
+        let limited_servers =
+            self.servers.iter().filter(|server| server.is_traffic_limited && !server.state.has_left());
+        if let count @ 1.. = limited_servers.filter(|server| !server.is_paused()).count() {
+            figures.push((
+                "near a traffic limit",
+                format!("{count} of the members, which ask for light work and may pause"),
+            ));
+        }
         figures.push(("privacy threshold", format!("any {} servers learn nothing", self.threshold)));
         let durations = self.list_durations_millis();
         if let (Some(first), Some(last)) = (self.rounds.first(), self.rounds.last()) {
@@ -87,7 +95,7 @@ impl NetworkHealth {
         servers.sort_by_key(|server| match &server.state {
             state if state.is_unavailable() => 0,
             ServerState::Stopped => 2,
-            ServerState::Healthy => 3,
+            ServerState::Healthy if !server.is_traffic_limited => 3,
             ServerState::Retired => 4,
             _ => 1,
         });

@@ -1,6 +1,6 @@
 //! What the monitor remembers between queries. Servers keep their own history only in memory, and have none of an outage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use qpost_protocol::keys::NetworkId;
@@ -11,7 +11,7 @@ use super::health::{NetworkHealth, RoundHealth, RoundOutcome};
 use crate::error::AdminError;
 use crate::files::{OutputFile, read_optional_file};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// One day at rounds of a minute.
 const KEPT_ROUNDS: Round = 1440;
 
@@ -42,6 +42,9 @@ pub struct History {
     #[serde(rename = "surveys")]
     queries: BTreeMap<Round, QueryRecord>,
     last_seen_unix_millis: BTreeMap<ServerId, u64>,
+    /// The servers whose latest report stated a traffic limit. Version 1 lacks it.
+    #[serde(default)]
+    traffic_limited_ids: BTreeSet<ServerId>,
 }
 
 impl History {
@@ -49,7 +52,7 @@ impl History {
     pub fn load_file(path: &Path, network: NetworkId) -> Result<Self, AdminError> {
         let Some(text) = read_optional_file(path)? else { return Ok(Self::default()) };
         let cause = match serde_json::from_str::<(u8, NetworkId, Self)>(&text) {
-            Ok((FORMAT_VERSION, id, history)) => return Ok(if id == network { history } else { Self::default() }),
+            Ok((1..=FORMAT_VERSION, id, history)) => return Ok(if id == network { history } else { Self::default() }),
             Ok((version, ..)) => format!("its format version is {version}, not {FORMAT_VERSION}"),
             Err(error) => error.to_string(),
         };
@@ -93,7 +96,10 @@ impl History {
         for server in &mut health.servers {
             if server.state.has_answered() {
                 self.last_seen_unix_millis.insert(server.id, health.unix_millis);
+                self.traffic_limited_ids.remove(&server.id);
             }
+            self.traffic_limited_ids.extend(server.is_traffic_limited.then_some(server.id));
+            server.is_traffic_limited = self.traffic_limited_ids.contains(&server.id);
             server.last_seen_unix_millis = self.last_seen_unix_millis.get(&server.id).copied();
         }
     }

@@ -183,7 +183,7 @@ fn render_servers(health: &NetworkHealth) -> Markup {
                             td { (server.id) }
                             td { bdi { (server.operator.as_deref().unwrap_or("unknown")) } }
                             td { (server.address.escape_debug()) }
-                            td { (server.state) }
+                            td { (server.describe_state()) }
                             td { (health.describe_last_seen(server)) }
                         }
                     }

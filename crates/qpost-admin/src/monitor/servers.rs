@@ -81,6 +81,26 @@ pub struct ServerHealth {
     pub last_seen_unix_millis: Option<u64>,
     /// The round in which it stopped being a member.
     pub departure_round: Option<Round>,
+    /// Whether its latest report to this monitor stated that it uses its monthly traffic limit too fast.
+    pub is_traffic_limited: bool,
+}
+
+impl ServerHealth {
+    /// Returns whether the server has probably paused until its traffic limit resets.
+    pub(super) fn is_paused(&self) -> bool {
+        self.is_traffic_limited && matches!(self.state, ServerState::Inactive | ServerState::Stopped)
+    }
+
+    /// Returns its state, and the effect of its traffic limit.
+    pub fn describe_state(&self) -> String {
+        match &self.state {
+            _ if self.is_paused() => "probably paused until its monthly traffic limit resets".to_owned(),
+            state if self.is_traffic_limited && !state.has_left() => {
+                format!("{state}; asks for light work, and may pause at its monthly traffic limit")
+            }
+            state => state.to_string(),
+        }
+    }
 }
 
 fn classify_answer(answer: &Answer, median_offset_millis: i64, round_millis: u64) -> ServerState {
@@ -113,10 +133,15 @@ pub(super) fn list_servers(
         state,
         last_seen_unix_millis: None,
         departure_round: None,
+        is_traffic_limited: false,
     };
-    let describe_holder = |(holder, answer): (&KeyHolder, _)| {
+    let describe_holder = |(holder, answer): (&KeyHolder, &Answer)| {
         let state = classify_answer(answer, median_offset_millis, query.epoch.parameters.value.round_millis);
-        (holder.id, create_server(holder.id, holder.endpoint.address.clone(), state))
+        let is_traffic_limited = matches!(answer, Answer::Report { report, .. } if report.is_traffic_limited);
+        (
+            holder.id,
+            ServerHealth { is_traffic_limited, ..create_server(holder.id, holder.endpoint.address.clone(), state) },
+        )
     };
     let mut servers: BTreeMap<_, _> = query.epoch.holders.iter().zip(&query.answers).map(describe_holder).collect();
     for admitted in &admissions.servers {

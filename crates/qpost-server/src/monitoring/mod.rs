@@ -7,6 +7,7 @@ mod survey;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
@@ -110,5 +111,6 @@ pub fn build_health_report(monitoring: &Monitoring) -> HealthReport {
         first_observed_round,
         commits,
         admissions_digest: state.build_admission_list().compute_digest(),
+        is_traffic_limited: monitoring.context.prefers_light_work.load(Ordering::Relaxed),
     }
 }

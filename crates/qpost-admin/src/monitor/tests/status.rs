@@ -259,3 +259,28 @@ async fn former_member_with_another_version_raises_its_alert_and_is_no_unavailab
     assert!(health.alerts.iter().any(|alert| alert.condition.starts_with("1 of 11 servers use another")));
     assert_eq!(health.count_available_servers(health.totals.as_ref().unwrap()), 10);
 }
+
+#[tokio::test]
+async fn server_that_pauses_at_its_traffic_limit_is_named_and_needs_no_replacement() {
+    let (cluster, mut history) = (Cluster::create_cluster(10).await, History::default());
+    let mut query_health = |member_count: u16, is_limited: bool| {
+        let answers = Vec::from_iter((0..member_count).map(|id| {
+            let (is_traffic_limited, member_count) = (is_limited && id == 9, member_count.into());
+            let report =
+                HealthReport { is_traffic_limited, member_count, connected_count: member_count, ..create_report() };
+            Answer::Report { report, clock_offset_millis: 0 }
+        }));
+        let query =
+            HealthQuery { epoch: cluster.create_epoch(0, 0..member_count), is_certificate_expired: false, answers };
+        let admissions = list_admissions(&cluster, member_count, CURRENT_ROUND);
+        let health =
+            NetworkHealth::from_query(&query, &admissions, &mut history, CURRENT_ROUND * ROUND_MILLIS, u64::MAX);
+        let has_figure = health.describe_figures().iter().any(|(label, _)| label.contains("traffic limit"));
+        let advises_replacement = health.alerts.iter().any(|alert| alert.action.contains("replace"));
+        (health.servers[9].describe_state(), has_figure, advises_replacement)
+    };
+    assert!(matches!(query_health(10, true), (state, true, false) if state.contains("light work")));
+    assert!(matches!(query_health(9, false), (state, false, false) if state.contains("paused")));
+    assert_eq!(query_health(10, false), ("healthy".into(), false, false));
+    assert_eq!(query_health(9, false), ("stopped".into(), false, true));
+}

@@ -71,11 +71,16 @@ fn print_health(health: &NetworkHealth) -> Result<()> {
         print_line(format!("{:10}  {outcome}", round.round))?;
     }
     let (mut servers, omitted_count) = health.list_servers_by_urgency();
-    servers.retain(|server| !matches!(server.state, ServerState::Healthy | ServerState::Retired));
+    servers.retain(|server| match server.state {
+        ServerState::Healthy => server.is_traffic_limited,
+        ServerState::Retired => false,
+        _ => true,
+    });
     if !servers.is_empty() {
         print_line("")?;
     }
-    for server @ ServerHealth { id, address, state, .. } in servers {
+    for server @ ServerHealth { id, address, .. } in servers {
+        let state = server.describe_state();
         let (operator, last_seen) =
             (server.operator.as_deref().unwrap_or("unknown"), health.describe_last_seen(server));
         print_line(format!(
