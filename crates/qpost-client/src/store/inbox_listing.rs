@@ -85,15 +85,21 @@ impl<Raw: Readable> Records<Raw> {
     }
 
     pub fn load_listing(&self, filter: &InboxFilter) -> Result<InboxListing> {
-        let erasables: Box<dyn Iterator<Item = Result<_>>> = if filter.is_unread {
-            let unread_indices = BTreeSet::from_iter(self.list_unread_entries()?.into_iter().map(|entry| entry.index));
-            let indices = unread_indices.into_iter().rev().take_while(|&index| index >= filter.start_index);
+        let senders = SearchQuery::new(&filter.from);
+        // A follower's range of the inbox is shorter than a conversation.
+        let indices = match (filter.is_unread, filter.from.is_empty() || filter.start_index > 0) {
+            (true, _) => Some(BTreeSet::from_iter(self.list_unread_entries()?.into_iter().map(|entry| entry.index))),
+            (false, false) => Some(self.list_candidate_indices(&senders)?),
+            (false, true) => None,
+        };
+        let erasables: Box<dyn Iterator<Item = Result<_>>> = if let Some(indices) = indices {
+            let indices = indices.into_iter().rev().take_while(|&index| index >= filter.start_index);
             Box::new(indices.filter_map(|index| self.get(INBOX, (index, 0, 0)).transpose()))
         } else {
             let erasables = self.tables.iter_values(INBOX, (filter.start_index, 0, 0)..=*ALL_KEYS.end())?;
             Box::new(erasables.rev().map(|erasable| erasable.map_err(ClientError::from)))
         };
-        let (senders, mut messages, mut hidden_messages) = (SearchQuery::new(&filter.from), Vec::new(), Vec::new());
+        let (mut messages, mut hidden_messages) = (Vec::new(), Vec::new());
         for erasable in erasables {
             if filter.limit == Some(messages.len()) {
                 break;

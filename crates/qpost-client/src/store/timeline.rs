@@ -1,6 +1,7 @@
 //! Each conversation's messages of both directions in local order, with its unread count and its draft.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use qpost_protocol::ClientId;
@@ -176,6 +177,21 @@ impl<Raw: Readable> Records<Raw> {
             }))
         };
         entries.into_iter().filter_map(|(summary, entry)| load_result(summary, entry).transpose()).take(limit).collect()
+    }
+
+    /// Returns the inbox indices of the messages of each group, and of each contact whose name matches `senders`.
+    pub(super) fn list_candidate_indices(&self, senders: &SearchQuery) -> Result<BTreeSet<u64>> {
+        let mut indices = BTreeSet::new();
+        for StoredSummary { peer_id, name, .. } in self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)? {
+            if crate::is_group_id(peer_id) || senders.matches_text(&name) {
+                let entries = self.list_last_entries(peer_id, 0..u64::MAX, usize::MAX)?;
+                indices.extend(entries.into_iter().filter_map(|entry| match entry.reference {
+                    MessageReference::Inbox(index) => Some(index),
+                    MessageReference::Outbox(_) => None,
+                }));
+            }
+        }
+        Ok(indices)
     }
 
     /// Returns the unread messages, by conversation and position.

@@ -33,6 +33,29 @@ fn round_allocates_under_5_mb_more_with_3000_more_unconfirmed_messages() {
     assert!(large_bytes < small_bytes + 5_000_000);
 }
 
+#[test]
+fn listing_of_one_sender_reads_no_message_of_another() {
+    let [alice, bob, carol] = [0, 1, 2].map(Party::create);
+    let content = CompressedContent::from_text("text");
+    carol.update(|records| {
+        (0..1000).try_for_each(|_| records.queue_message(alice.contact.clone(), "text".into(), &content).map(drop))
+    });
+    (0..)
+        .map_while(|round| carol.submit_cell(round, DELIVERED))
+        .for_each(|cell| alice.receive_cell(&carol, &cell, None));
+    alice.receive_cell(&bob, &bob.send_message(&alice, "report", 100), None);
+    // A listing from a later index reads that whole range.
+    let [listing_bytes, range_bytes] = [0, 1].map(|start_index| {
+        let filter = crate::InboxFilter { from: bob.contact.name.clone(), start_index, ..Default::default() };
+        let old_bytes = TrackingAllocator.get_allocated_bytes();
+        let messages = alice.client.store.read(|records| records.filter_inbox(&filter)).unwrap();
+        assert_eq!(Vec::from_iter(messages.iter().map(|message| (message.index, &*message.text))), [(1000, "report")]);
+        TrackingAllocator.get_allocated_bytes() - old_bytes
+    });
+    println!("listing_bytes is {listing_bytes}, range_bytes is {range_bytes}");
+    assert!(5 * listing_bytes < range_bytes);
+}
+
 /// Creates `client0` in `STORE_DIRECTORY` with `STORE_MESSAGE_COUNT` messages of 200 bytes from 500
 /// peers, and a directory of 5,000 names. The browser tests use it, and commands can be timed on it.
 #[test]
