@@ -588,6 +588,17 @@ fn resend_of_a_saved_message_needs_a_fault() {
 }
 
 #[test]
+#[should_panic(expected = "W1073")]
+fn checker_accepts_the_resend_of_a_saved_message_to_a_restored_recipient() {
+    let mut history = build_late_history(4);
+    history.entries.insert(2, Entry::Resend { round: 3, id: 0 });
+    add_events(&mut history, 0.1, [Action::ClientBackup { client: 1 }]);
+    add_events(&mut history, 0.2, [Action::ClientRestore { client: 1 }]);
+    add_events(&mut history, 0.3, [Action::ClientOnline { client: 1 }]);
+    assert!(!list_broken_promises(&history).contains(&Promise::ExactlyOnce), "W1073");
+}
+
+#[test]
 fn withdrawal_excuses_only_a_message_that_is_not_saved() {
     let withdraw = |may_arrive| Entry::Withdrawn { round: 2, id: 0, may_arrive };
     let mut history = build_history(&["a"], &[]);
