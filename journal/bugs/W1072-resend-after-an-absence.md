@@ -43,4 +43,5 @@ outcomes the servers may really lack the cell, so `saved` would tell its user th
 
 ## A lead
 
-`simulate --scenario clock-steps --seeds 3200294` on release 0.5.0 breaks `uniform_traffic`: client 0 has no traffic entry in round 14. It is not examined.
+`simulate --scenario clock-steps --seeds 3200294` on release 0.5.0 breaks `uniform_traffic`: client 0 has no traffic entry in round 14. Its clock steps back in that round,
+and it stops at the round's end. Perhaps only the report is missing. That is not examined.
