@@ -75,31 +75,36 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     let report = parse_report(&output);
     assert!(output.status.success() && report["difference_count"] == 0, "{report:#}");
     assert!(report["group_read_counts"][1].as_u64() > Some(0), "{report:#}");
-    let expected_differences = [
-        // The committee coin decides whether the coalition gets the first differing request, or an honest server passes it on.
-        ("polls_by_mail", "poll forward"),
-        ("dropped_dummies", "relay"),
-        ("content_retries", "request.value.Fetch.upload"),
-        ("no_shuffle", "positions follow from their slots"),
-        ("pair_tag", "tags occur in several entries"),
-        ("early_entries", "tags are opened before their commit"),
-        ("tag_without_round", "tags"),
-        ("tag_without_mailbox", "tags"),
-        ("zero_dummy_tag", "tags"),
-        ("tag_in_body", "bodies contain their tag"),
-        ("sums_by_mail", "header"),
-        ("second_part_by_mail", "has_second_part"),
-        ("canary_with_mail", "header"),
-        ("sums_by_group", "header"),
-        ("announcement_after_mail", "announcement"),
+    // The committee coin decides whether the coalition gets the first differing request, or an honest server passes it on. The
+    // coin changes with every change of the ledger's hashes, so such a control names the request and its effect.
+    let fetch_or_forward = &["request.value.Fetch.upload", "poll forward"];
+    let expected_differences: [(_, &[_]); _] = [
+        ("polls_by_mail", fetch_or_forward),
+        ("dropped_dummies", &["relay"]),
+        ("content_retries", fetch_or_forward),
+        ("no_shuffle", &["positions follow from their slots"]),
+        ("pair_tag", &["tags occur in several entries"]),
+        ("early_entries", &["tags are opened before their commit"]),
+        ("tag_without_round", &["tags"]),
+        ("tag_without_mailbox", &["tags"]),
+        ("zero_dummy_tag", &["tags"]),
+        ("tag_in_body", &["bodies contain their tag"]),
+        ("sums_by_mail", &["header"]),
+        ("second_part_by_mail", &["has_second_part", "ready"]),
+        ("canary_with_mail", &["header"]),
+        ("sums_by_group", &["header"]),
+        ("announcement_after_mail", &["announcement"]),
     ];
     for (index, (name, expected)) in expected_differences.into_iter().enumerate() {
         let control = &report["controls"][index];
-        assert!(control["name"] == name && control["difference"].as_str().unwrap().contains(expected), "{control}");
+        let difference = control["difference"].as_str().unwrap();
+        assert!(control["name"] == name && expected.iter().any(|text| difference.contains(text)), "{control}");
     }
     for control in [0, 1].map(|index| &report["controls"][index]) {
         assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("request")), "{control}");
     }
-    let control = &report["controls"][11];
-    assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("has_second_part")), "{control}");
+    for (index, field) in [(0, "request.value.Fetch.upload"), (11, "has_second_part")] {
+        let control = &report["controls"][index];
+        assert!(control["request_difference"].as_str().is_some_and(|text| text.contains(field)), "{control}");
+    }
 }
