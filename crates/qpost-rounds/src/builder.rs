@@ -302,7 +302,11 @@ impl Builder {
                 true => (0..qpost_protocol::parameters::FETCH_CELLS).filter_map(check_canary).max(),
                 false => is_canary_altered,
             };
-            mailbox.width.record_reply(secrets.get_context(), width, reply.outcome, is_canary_altered);
+            if reply.proves_deferral(&view.epoch, &view.keys[&id.client], id) {
+                mailbox.schedule.record_deferral(id.round);
+            } else {
+                mailbox.width.record_reply(secrets.get_context(), width, reply.outcome, is_canary_altered);
+            }
             #[cfg(feature = "lab")]
             let has_cells = has_cells
                 && !rounds.needs_content_retry(|| secrets.open_polls(&view.epoch, &view.keys[&id.client], &reply));

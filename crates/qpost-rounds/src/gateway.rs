@@ -30,13 +30,20 @@ const MAX_REPLACEMENTS: usize = 3;
 /// remainders of the last two, and a second part.
 const MAX_REPLIES: usize = 13;
 
+/// What the gateways of one fetch have sent. Neither a refusal nor a deferral without a proof counts.
+#[derive(Default)]
+struct ResponseFlags {
+    has_deferral: AtomicBool,
+    has_other: AtomicBool,
+}
+
 /// The handle of a task that connects to a gateway, sends it the fetch, and passes the replies to the builder.
 /// Dropping it closes the connection.
 pub struct GatewayConnection {
     epoch: u64,
     /// It takes the fetch, and whether a second gateway gets it too.
     frame_sender: Option<oneshot::Sender<([FetchFrames; 2], bool)>>,
-    has_response: Arc<AtomicBool>,
+    responses: Arc<ResponseFlags>,
     task: JoinHandle<Option<()>>,
 }
 
@@ -49,14 +56,16 @@ impl GatewayConnection {
     ) -> Self {
         let (frame_sender, frame) = oneshot::channel();
         let epoch = view.epoch.number;
-        let exchange = Exchange { session, view, id, jobs, has_response: Arc::default() };
-        let has_response = exchange.has_response.clone();
-        Self { epoch, frame_sender: Some(frame_sender), has_response, task: tokio::spawn(exchange.send_fetch(frame)) }
+        let exchange = Exchange { session, view, id, jobs, responses: Arc::default() };
+        let responses = exchange.responses.clone();
+        Self { epoch, frame_sender: Some(frame_sender), responses, task: tokio::spawn(exchange.send_fetch(frame)) }
     }
 
-    /// Returns whether the fetch was queued, and no gateway has sent any response but a refusal.
-    pub fn is_lost(&self) -> bool {
-        self.frame_sender.is_none() && !self.has_response.load(Ordering::Relaxed)
+    /// Returns whether the fetch after those of `connections` needs two gateways, because one of those has had no response.
+    /// A proved deferral shows that the servers are late, and a second gateway would add to their work.
+    pub fn needs_second_gateway<'a>(mut connections: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let is_lost = |each: &Self| each.frame_sender.is_none() && !each.responses.has_other.load(Ordering::Relaxed);
+        connections.clone().any(is_lost) && !connections.any(|each| each.responses.has_deferral.load(Ordering::Relaxed))
     }
 
     /// Returns whether a fetch of `view` can still be sent.
@@ -101,7 +110,7 @@ struct Exchange {
     view: Arc<View>,
     id: SubmissionId,
     jobs: mpsc::UnboundedSender<BuilderJob>,
-    has_response: Arc<AtomicBool>,
+    responses: Arc<ResponseFlags>,
 }
 
 impl Exchange {
@@ -183,7 +192,14 @@ impl Exchange {
                 tracing::debug!(%refusal, "fetch refused");
                 return Some(refusal);
             }
-            self.has_response.store(true, Ordering::Relaxed);
+            let flag = match &response {
+                Response::Polls { reply, .. } if reply.outcome == PollOutcome::Deferred => {
+                    let is_proved = reply.proves_deferral(&self.view.epoch, &self.view.keys[&id.client], id);
+                    is_proved.then_some(&self.responses.has_deferral)
+                }
+                _ => Some(&self.responses.has_other),
+            };
+            flag.inspect(|flag| flag.store(true, Ordering::Relaxed));
             match response {
                 Response::Polls { round, reply } if round == id.round && !has_cells => {
                     // A second attempt can answer a fetch whose first has failed.

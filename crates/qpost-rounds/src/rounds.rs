@@ -662,8 +662,8 @@ impl RoundLoop {
         let sent_unix_millis = self.session.get_local_time();
         self.upload_start = Instant::now();
         // Failed gateways then rarely cost two rounds in a row. A slow link has no time for a second upload.
-        let is_duplicated =
-            self.compute_timeline().relay_timeout.is_some() && self.gateways.values().any(GatewayConnection::is_lost);
+        let is_duplicated = self.compute_timeline().relay_timeout.is_some()
+            && GatewayConnection::needs_second_gateway(self.gateways.values());
         // The fetch is first, because only a submission is accepted after the end of its round.
         let is_fetch_sent =
             self.gateways.get_mut(&round).is_some_and(|gateway| gateway.send_fetch(fetch, is_duplicated));

@@ -1,13 +1,12 @@
 //! Predicted traffic of fetches: their selectors, their replies and the mailboxes.
 
+use qpost_mpc::Lanes;
 use qpost_mpc::cost::Traffic;
-use qpost_mpc::{Lanes, Layout, Step, balance_lanes};
+use qpost_mpc::poll::FetchShape;
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
 use qpost_protocol::mailbox::SumSet;
-use qpost_protocol::parameters::{
-    BODY_ELEMENTS, COLUMN_COUNT, FETCH_CELLS, Parameters, get_degree, get_expansion_lanes, has_partitions,
-};
+use qpost_protocol::parameters::{BODY_ELEMENTS, FETCH_CELLS, Parameters, get_degree, has_partitions};
 use qpost_protocol::poll::{
     FETCH_MAC_ELEMENTS, FetchHeader, FetchScheme, FetchWidth, HALF_ROW_PERIOD, get_long_budget, get_routine_budget,
 };
@@ -139,32 +138,13 @@ pub(super) fn add_selectors(
 ) {
     let mut budget = get_long_budget(parameters);
     traffic.layer_count += 2 + usize::from(fetches.iter().any(|(header, _)| header.window.is_long()));
-    let mut add_sharings = |step, count, degree| {
-        let is_for_repliers = repliers.width == FetchWidth::Whole && step != Step::PollProducts;
-        let receiver_count = if is_for_repliers { repliers.count } else { scheme.holder_count };
-        traffic.add_transposition(step, Layout::new([count, 1, 1], 1, degree), 1, receiver_count);
-    };
+    let replier_count = if repliers.width == FetchWidth::Whole { repliers.count } else { scheme.holder_count };
     for &(header, count) in fetches.iter().filter(|(header, _)| !header.is_mailbox_only) {
         let (window, width) = (header.window, repliers.get_width(&header));
         let fetch_cost = scheme.get_fetch_cost(window.count_lagging_entries(&scheme.levels), width);
         let count = budget.checked_div(fetch_cost).map_or(count, |admitted_count| count.min(admitted_count as usize));
         budget -= count as u64 * fetch_cost;
-        let (step, lanes, merged_count) = match window.is_long() {
-            true => (Step::PollLongSelectors, scheme.get_long_lanes(), 2),
-            false => (Step::PollSelectors, scheme.input_lanes, scheme.merged_client_count),
-        };
-        let selector_tiles = scheme.get_selector_length(&window).div_ceil(lanes);
-        // Merged tiles form one sharing, which needs t more dealers than it has lanes.
-        let tile_count = count * scheme.get_batch_count(width) * selector_tiles;
-        add_sharings(step, tile_count.div_ceil(merged_count), merged_count * lanes - 1);
-        if window.is_long() {
-            // Each fetch has one lane of the digits and of their products.
-            let max_lanes = get_expansion_lanes(scheme.holder_count, scheme.holder_count, scheme.threshold);
-            let (fetch_lanes, fetch_tiles) = (balance_lanes(count, max_lanes), count.div_ceil(max_lanes));
-            add_sharings(Step::PollSelectors, fetch_tiles * scheme.get_input_rows(&window), scheme.get_input_degree());
-            let product_degree = 2 * get_degree(scheme.threshold, fetch_lanes);
-            add_sharings(Step::PollProducts, COLUMN_COUNT * selector_tiles * fetch_tiles, product_degree);
-        }
+        FetchShape::new(scheme, &window, width).add_layers(traffic, count, replier_count, true);
     }
 }
 

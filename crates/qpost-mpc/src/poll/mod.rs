@@ -10,7 +10,9 @@
 //! The gateway sees the syndromes of the replies. They reveal nothing only if all honest replies lie on one polynomial,
 //! so a server replies only with selector shares that it has verified, under the endorsed transcript.
 
+mod admission;
 mod combinations;
+mod cost;
 mod endorsement;
 mod expansion;
 mod layers;
@@ -24,6 +26,7 @@ mod spreads;
 #[cfg(test)]
 mod tests;
 
+pub use cost::{FetchShape, Work, predict_other_bytes};
 pub use endorsement::{Endorsements, Readiness, endorse_selectors};
 pub use plan::{PlannedFetch, PollLimits, PollPlan};
 pub use rows::RowSource;

@@ -1,19 +1,19 @@
 //! The public decision of which fetches an attempt answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use qpost_protocol::SubmissionId;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{get_dealer_quorum, get_degree, get_product_quorum};
-use qpost_protocol::poll::{
-    FetchContext, FetchHeader, FetchScheme, FetchWidth, PriorityLimit, select_deferred_fetches, select_excess_fetches,
-};
+use qpost_protocol::poll::{FetchContext, FetchHeader, FetchScheme, FetchWidth, PriorityLimit};
 use qpost_protocol::row_set::RowSet;
 use qpost_protocol::table::LineIndex;
 use serde::Serialize;
 
+use super::admission::{Admission, admit_fetches};
+use super::cost::Work;
 use crate::SessionConfig;
 
 /// The public description of a fetch.
@@ -47,7 +47,9 @@ impl PlannedFetch {
 pub struct PollLimits {
     /// Whether it answers whole rows.
     pub is_whole: bool,
-    /// See [`qpost_protocol::poll::get_long_budget`].
+    /// The work of all fetches.
+    pub budget: Work,
+    /// The most of it for long ones. See [`qpost_protocol::poll::get_long_budget`].
     pub long_budget: u64,
     /// See [`qpost_protocol::poll::get_batch_budget`].
     pub batch_budget: usize,
@@ -56,7 +58,7 @@ pub struct PollLimits {
 impl PollLimits {
     /// Returns the limits that defer no fetch.
     pub fn without_budgets(is_whole: bool) -> Self {
-        Self { is_whole, long_budget: u64::MAX, batch_budget: usize::MAX }
+        Self { is_whole, budget: Work::UNLIMITED, long_budget: u64::MAX, batch_budget: usize::MAX }
     }
 }
 
@@ -77,8 +79,11 @@ pub struct PollPlan {
     pub(super) priority_limit: PriorityLimit,
     /// Whether any of `fetches` has whole rows.
     pub(super) is_whole: bool,
-    /// The fetches that exceed the batch budget.
-    pub(super) excess_fetches: BTreeSet<SubmissionId>,
+    /// The fetches that exceed the budget.
+    pub(super) deferred_fetches: BTreeSet<SubmissionId>,
+    /// The predicted work of each of `fetches`.
+    #[serde(skip)]
+    pub(super) work_by_fetch: BTreeMap<SubmissionId, Work>,
 }
 
 impl PollPlan {
@@ -88,7 +93,7 @@ impl PollPlan {
         code: Code,
         rows: Range<u64>,
         mut fetches: Vec<PlannedFetch>,
-        PollLimits { is_whole, long_budget, batch_budget }: PollLimits,
+        limits: PollLimits,
     ) -> Self {
         let can_multiply = config.participants.len() >= get_product_quorum(config.threshold, 1);
         fetches.retain(|PlannedFetch { scheme, header: FetchHeader { window, is_mailbox_only, .. }, .. }| {
@@ -100,21 +105,11 @@ impl PollPlan {
                 && window.is_current(&scheme.levels, rows.end)
                 && (can_multiply || !window.is_long())
         });
-        let get_width = |fetch: &PlannedFetch| fetch.scheme.get_width(&fetch.header, is_whole);
-        let get_cost_factor = |fetch: &PlannedFetch| {
-            fetch.scheme.get_batch_count(get_width(fetch)) / fetch.scheme.get_batch_count(fetch.header.max_width)
-        };
-        let requests = (fetches.iter())
-            .map(|fetch| fetch.scheme.get_next_demand(fetch.id, &fetch.header).multiply_cost(get_cost_factor(fetch)));
-        let priority_limit = PriorityLimit::from_requests(requests, long_budget);
-        let excess_fetches =
-            select_excess_fetches(fetches.iter().map(|fetch| (fetch.id, get_width(fetch))), batch_budget);
-        fetches.retain(|fetch| !excess_fetches.contains(&fetch.id));
-        let demands = (fetches.iter())
-            .map(|fetch| fetch.scheme.get_demand(fetch.id, &fetch.header).multiply_cost(get_cost_factor(fetch)));
-        let deferred = select_deferred_fetches(demands, long_budget);
-        fetches.retain(|fetch| !deferred.contains(&fetch.id));
-        let is_whole = fetches.iter().any(|fetch| get_width(fetch) == FetchWidth::Whole);
+        let Admission { admitted, deferred, priority_limit } =
+            admit_fetches(&fetches, limits, config.participants.len());
+        fetches.retain(|fetch| admitted.contains_key(&fetch.id));
+        let is_whole =
+            fetches.iter().any(|fetch| fetch.scheme.get_width(&fetch.header, limits.is_whole) == FetchWidth::Whole);
         Self {
             code,
             rows,
@@ -124,7 +119,8 @@ impl PollPlan {
             fetches,
             priority_limit,
             is_whole,
-            excess_fetches,
+            deferred_fetches: deferred,
+            work_by_fetch: admitted,
         }
     }
 
@@ -138,9 +134,20 @@ impl PollPlan {
         fetch.scheme.get_width(&fetch.header, self.is_whole)
     }
 
-    /// Returns whether the fetch `id` is deferred because of the batch budget.
-    pub fn is_excess(&self, id: SubmissionId) -> bool {
-        self.excess_fetches.contains(&id)
+    /// Returns whether the fetch `id` exceeds the budget, which has no room for a repetition either.
+    pub fn is_deferred(&self, id: SubmissionId) -> bool {
+        self.deferred_fetches.contains(&id)
+    }
+
+    /// Returns the predicted work of those of `ids` that are answered.
+    pub fn sum_work(&self, ids: impl IntoIterator<Item = SubmissionId>) -> Work {
+        let works = ids.into_iter().filter_map(|id| self.work_by_fetch.get(&id));
+        works.fold(Work::default(), |sum, &work| sum.combine_with(work, u64::saturating_add))
+    }
+
+    /// Returns the predicted work of all answered fetches.
+    pub fn get_total_work(&self) -> Work {
+        self.sum_work(self.work_by_fetch.keys().copied())
     }
 
     /// Returns the limit that the fetches' requests for the next round get.

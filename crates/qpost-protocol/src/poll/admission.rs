@@ -151,8 +151,11 @@ fn get_rotating_fraction(id: SubmissionId) -> u16 {
 }
 
 /// Returns the key by which servers order the fetches of a round, if they cannot answer all. Scheduled polls go first.
+///
+/// The clients of a round are evenly spread over the order, so each is in any prefix about equally often, and at regular intervals.
 pub fn get_answer_rank(id: SubmissionId) -> (bool, u16, SubmissionId) {
-    (!is_poll_scheduled(id), get_rotating_fraction(id), id)
+    let index = (id.round / PASS_ROUNDS).wrapping_add(u64::from(id.client.0) / PASS_ROUNDS);
+    (!is_poll_scheduled(id), (index as u16).wrapping_mul(GOLDEN_FRACTION), id)
 }
 
 /// Returns those of `demands` that have a cost, with their priorities, in ascending order.

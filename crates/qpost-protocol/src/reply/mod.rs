@@ -4,6 +4,7 @@
 //! interpolates the others. It passes the shares of a mailbox on, and the client decodes them.
 
 mod availability;
+mod deferral;
 mod mailbox;
 mod outcome;
 mod polls;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use qpost_field::{Fp, Prf, get_party_point};
 
 pub use self::availability::RowAvailability;
+pub use self::deferral::{DeferralTags, compute_deferral_tag};
 pub use self::mailbox::{MailboxFormat, MailboxReply, MailboxReplyId, pad_mailbox_share};
 pub use self::outcome::{FetchClass, PollOutcome};
 pub use self::polls::{PadSet, PollFormat, PollReply, Polled, get_partner_column, pad_poll_share};

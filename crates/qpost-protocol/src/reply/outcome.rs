@@ -23,7 +23,7 @@ pub enum PollOutcome {
     },
     /// Too many shares were wrong.
     Undecodable,
-    /// The servers did not scan the window, for example because the round's budget of long fetches was used up.
+    /// The servers did not scan the window, for example because it [exceeds the budget](super::PollReply::proves_deferral).
     Deferred,
 }
 

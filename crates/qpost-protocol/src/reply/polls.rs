@@ -69,7 +69,7 @@ pub struct PollReply {
     pub holder_bits: Vec<u8>,
     /// The factor of the upper cell in the sum of a pair. Key holders do not know it, so their errors do not cancel in a canary.
     pub pair_factor: Fp,
-    /// The first part: the sum of each pair of padded cells in stored order, or zeros unless they were decoded.
+    /// The first part: the sum of each pair of padded cells in stored order, or else zeros or the tags of a deferral.
     #[serde(with = "qpost_field::dense")]
     pub values: Elements,
     /// The padded cells of the upper columns, which travel in a [response](crate::wire::Response::SecondPart) of their own.

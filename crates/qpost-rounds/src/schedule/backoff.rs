@@ -72,6 +72,11 @@ impl OldRowBackoff {
         Depth::Full
     }
 
+    /// Records that the servers have not tried the latest full window.
+    pub fn cancel_failure(&mut self) {
+        (self.failure_count, self.remaining_count) = (self.failure_count.saturating_sub(1), 0);
+    }
+
     /// Records that a full window has succeeded.
     pub fn record_success(&mut self, has_few_repliers: bool) {
         *self = Self { has_few_repliers, availability: self.availability, ..Self::default() };

@@ -145,6 +145,14 @@ pub struct Schedule {
     recent: RecentFetches,
 }
 
+#[derive(Clone, Copy)]
+struct UnansweredFetch {
+    window: Window,
+    has_second_part: bool,
+    /// Whether the servers have proved that it exceeds their budget. A second attempt can still answer it.
+    is_deferred: bool,
+}
+
 /// What a schedule forgets when its process ends.
 #[derive(Clone, Default)]
 struct RecentFetches {
@@ -160,8 +168,8 @@ struct RecentFetches {
     second_part_round: Option<Round>,
     /// Whether the latest mailbox reply arrived after the next fetch was built, or preceded its round's commit. Polls follow that commit.
     is_commit_late: bool,
-    /// The window of each fetch that waits for its cells, and whether it has a second part.
-    unanswered: BTreeMap<Round, (Window, bool)>,
+    /// Each fetch that waits for its cells.
+    unanswered: BTreeMap<Round, UnansweredFetch>,
     /// Whether the latest reply arrived after the next fetch was built.
     are_replies_late: bool,
     /// The passes with a fetch whose last levels have not been scanned.
@@ -244,7 +252,7 @@ impl Schedule {
         let recent = &mut self.recent;
         recent.unanswered.retain(|other, _| other.abs_diff(round) <= REPLY_ROUNDS);
         recent.has_routine_request = header.request.niceness == ROUTINE_NICENESS;
-        recent.unanswered.insert(round, (header.window, has_second_part));
+        recent.unanswered.insert(round, UnansweredFetch { window: header.window, has_second_part, is_deferred: false });
         (recent.latest_poll_round, recent.second_part_round) = (Some(round), has_second_part.then_some(round));
         header
     }
@@ -410,6 +418,17 @@ impl Schedule {
         (self.first_row, self.version) = (rows.start, rows.end);
     }
 
+    /// Records a proof that the fetch of `round` exceeds the servers' budget. It is then neither repeated, nor a sign of missing
+    /// rows. Its pass stays unscanned, so a later window repeats the last levels.
+    pub fn record_deferral(&mut self, round: Round) {
+        if let Some(fetch) = self.recent.unanswered.get_mut(&round)
+            && !std::mem::replace(&mut fetch.is_deferred, true)
+            && fetch.window.depth == Depth::Full
+        {
+            self.recent.backoff.cancel_failure();
+        }
+    }
+
     /// Records the first part of a reply to the fetch of `inputs.round`. Several can arrive, and the best one counts.
     pub fn record_reply(&mut self, inputs: &PublicInputs, reply: ReplySummary) {
         let recent = &mut self.recent;
@@ -421,7 +440,7 @@ impl Schedule {
             recent.deferral_round = Some(inputs.round);
         }
         let fetch = reply.has_cells.then(|| recent.unanswered.remove(&inputs.round)).flatten();
-        let Some((window, has_second_part)) = fetch else { return };
+        let Some(UnansweredFetch { window, has_second_part, .. }) = fetch else { return };
         recent.are_replies_late = recent.latest_round != Some(inputs.round);
         // Narrow fetches can stay suspect although their cells are correct.
         let is_lost = reply.is_failure && inputs.max_width != FetchWidth::Narrow;
@@ -454,7 +473,11 @@ impl RecentFetches {
     /// scheduled polls fall in those rounds would otherwise never get the reply that ends the lateness.
     fn is_latest_fetch_lost(&self) -> bool {
         let Some(round) = self.latest_poll_round else { return false };
-        let is_unanswered = |age| round.checked_sub(age).is_some_and(|other| self.unanswered.contains_key(&other));
+        let is_unanswered = |age| {
+            round
+                .checked_sub(age)
+                .is_some_and(|other| self.unanswered.get(&other).is_some_and(|fetch| !fetch.is_deferred))
+        };
         let follows_unrepeated_loss = is_unanswered(PASS_ROUNDS) && !is_unanswered(1);
         is_unanswered(0) && (follows_unrepeated_loss || !(self.are_replies_late || self.is_commit_late))
     }

@@ -127,6 +127,24 @@ fn mailbox_whose_scheduled_rounds_all_fail_keeps_reading_after_a_late_reply() {
 }
 
 #[test]
+fn deferred_polls_are_not_repeated_and_later_full_windows_repeat_their_last_levels() {
+    let mut mailbox = Mailbox::new(0, 1);
+    let run_deferred_round = |_| {
+        let header = mailbox.run_rounds(1, |_, _| Some(ReplySummary::default()))[0];
+        mailbox.schedule.record_deferral(mailbox.inputs.round - 1);
+        header
+    };
+    let mut headers = Vec::from_iter((0..14).map(run_deferred_round));
+    headers.extend(mailbox.run_rounds(40, |_, _| Some(SUCCESS)));
+    let scheduled_indices = Vec::from_iter((0..54).step_by(2));
+    assert_eq!(list_indices(&headers, |_| true), scheduled_indices);
+    assert_eq!(list_indices(&headers, |header| header.window.depth == Depth::Full), scheduled_indices);
+    let find_repeated_pass = |index: usize| (index / 2).checked_sub(headers[index].window.get_repeat_lag().into());
+    let repeated_passes = BTreeSet::from_iter((14..54).step_by(2).filter_map(find_repeated_pass));
+    assert_eq!(repeated_passes.range(..7).count(), 7, "repeated_passes is {repeated_passes:?}");
+}
+
+#[test]
 fn repeated_polls_cover_the_rows_of_the_lost_ones_in_either_phase() {
     for client in 0..2 {
         let mut mailbox = Mailbox::new(0, 1);

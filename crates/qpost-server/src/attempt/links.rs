@@ -31,6 +31,8 @@ pub struct LinkStatus {
     pub upload_kilobytes: u32,
     /// The row from which it holds all settled ones in the polled code that are not lost, or 0 if it lacks none.
     pub first_held_row: u64,
+    /// The work that it can do for a round's fetches. Only the attempts of polls announce any.
+    pub poll_capacity: qpost_mpc::poll::Work,
 }
 
 /// The status of each server. They are unverified, so only timing and the division of work depend on them. Rates count

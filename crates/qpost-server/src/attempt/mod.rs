@@ -85,6 +85,8 @@ pub struct AttemptDriver {
     pub first_held_row: AtomicU64,
     /// What it announces as its [absent rows](inbox::PeerMessages::absent_rows).
     pub absent_rows: Mutex<RowSet>,
+    /// What it announces as its [capacity](links::LinkStatus::poll_capacity).
+    pub poll_capacity: Mutex<qpost_mpc::poll::Work>,
 }
 
 impl AttemptDriver {
@@ -108,6 +110,7 @@ impl AttemptDriver {
             pause: Mutex::default(),
             first_held_row: AtomicU64::default(),
             absent_rows: Mutex::default(),
+            poll_capacity: Mutex::default(),
         }
     }
 

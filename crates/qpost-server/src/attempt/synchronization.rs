@@ -103,6 +103,7 @@ impl Attempt<'_> {
             prefers_light_work,
             upload_kilobytes: self.driver.history.measure_upload(total_bytes, round_duration),
             first_held_row: self.driver.first_held_row.load(Ordering::Relaxed),
+            poll_capacity: *self.driver.poll_capacity.lock(),
         };
         let status = encode(&(status, &*self.driver.absent_rows.lock()));
         loop {

@@ -59,6 +59,10 @@ pub struct ServerLog {
     pub fetches_with_cells: BTreeSet<(Round, ClientId)>,
     /// The time from each of those fetches to that reply.
     pub poll_delays: BTreeMap<(Round, ClientId), Duration>,
+    /// The fetches with polls that it has received.
+    pub received_polls: BTreeSet<(Round, ClientId)>,
+    /// The fetches whose reply has had the tags of a deferral.
+    pub deferred_polls: BTreeSet<(Round, ClientId)>,
     /// The poll replies in which it has reported wrong shares as the gateway.
     pub wrong_reply_count: usize,
 }
@@ -91,14 +95,20 @@ impl Observer for LogObserver {
         match *request {
             Request::Submit { .. } => _ = self.0.lock().submitters.insert(client),
             Request::Relay { round, .. } => _ = self.0.lock().relayed.insert(SubmissionId { round, client }),
-            Request::Fetch { round, .. } => _ = self.0.lock().fetch_times.insert((round, client), vec![Instant::now()]),
+            Request::Fetch { round, ref upload, .. } => {
+                let mut log = self.0.lock();
+                log.fetch_times.insert((round, client), vec![Instant::now()]);
+                log.received_polls.extend((!upload.get_header().is_mailbox_only).then_some((round, client)));
+            }
             _ => {}
         }
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
-        if let &Response::Polls { round, reply: PollReply { outcome, .. } } = response {
+        if let &Response::Polls { round, reply: PollReply { outcome, ref values, .. } } = response {
             let mut log = self.0.lock();
+            let has_tags = outcome == PollOutcome::Deferred && values.iter().any(|&tag| tag != Fp::ZERO);
+            log.deferred_polls.extend(has_tags.then_some((round, client)));
             log.wrong_reply_count +=
                 usize::from(!matches!(outcome, PollOutcome::Decoded { wrong_count: 0, .. } | PollOutcome::Deferred));
             if matches!(outcome, PollOutcome::Decoded { .. }) {

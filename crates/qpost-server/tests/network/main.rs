@@ -37,6 +37,7 @@ mod organizer;
 mod outages;
 mod overload;
 mod partitions;
+mod poll_budget;
 mod publication;
 mod recovery;
 mod rendezvous;

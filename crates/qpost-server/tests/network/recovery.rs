@@ -34,7 +34,7 @@ pub fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>)
 }
 
 /// Restarts all servers in round 3 with declared links of `mbit_per_second`, and limits the links to that in round 6.
-fn limit_links(cluster: &mut Cluster, mbit_per_second: u32) {
+pub fn limit_links(cluster: &mut Cluster, mbit_per_second: u32) {
     run_until_round_time(cluster, 3.6);
     cluster.crash_servers(0..cluster.servers.len());
     for server in 0..cluster.servers.len() {

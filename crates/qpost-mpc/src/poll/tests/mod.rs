@@ -482,7 +482,8 @@ fn create_constant_scan(
         lines: Default::default(),
         priority_limit: Default::default(),
         is_whole: true,
-        excess_fetches: Default::default(),
+        deferred_fetches: Default::default(),
+        work_by_fetch: Default::default(),
         fetches: vec![fetch; fetch_count],
     };
     let selectors = SelectorShares {

@@ -1,6 +1,6 @@
 //! The servers answer each round's polls on shares, after that round's commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -22,23 +22,26 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::Polls;
+use super::capacity::DealingMeasurement;
 use super::endorsement::record_endorsement;
 use super::fetches::{OpenedFetch, OpenedFetches, forward_fetches, open_fetches};
-use super::headers::{EPOCH_PERIOD, broadcast_headers};
+use super::headers::broadcast_headers;
 use super::lost_rows::{find_absent_rows, has_other_rows};
 use super::manifest::{
-    FETCH_GROUP, PollDetails, PollReport, Quorums, build_report, check_manifest, compare_fetches, lacks_holders,
-    select_poll_inputs,
+    FETCH_GROUP, PollDetails, PollReport, Quorums, build_report, check_manifest, compare_fetches, get_holder_quorum,
+    lacks_holders, list_answerable_epochs, select_poll_inputs,
 };
-use super::scans::{Scan, answer_short_windows, record_answered_round};
+use super::replies::send_deferrals;
+use super::scans::{Scan, queue_scan, record_answered_round};
 use super::senders::SenderRank;
 use super::sufficiency::{SufficiencyRule, assess_readiness, has_fetched_rows};
 use super::width::{awaits_row_holders, find_required_count};
 use crate::attempt::{
     Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, AttemptSession, wait_for_due_attempt,
 };
-use crate::inputs::{ManifestFault, Selection};
+use crate::inputs::{ManifestFault, Selection, select_dealers};
 use crate::ledger::{LedgerState, LedgerView};
+use crate::transport::TrafficSample;
 use crate::{Phase, ServerError};
 
 /// An attempt is *slow* after this many overdue timeouts, which are a quarter of a round, plus the time of its transfers.
@@ -47,6 +50,9 @@ const SLOW_ATTEMPT_TIMEOUT_COUNT: u32 = 5;
 /// The fraction of the round after the next at which an attempt ends. Its replies would follow their clients' timeouts, and the
 /// attempt of the next round could no longer start.
 const LATEST_ATTEMPT_END_TIME: f64 = 0.75;
+
+/// The part of its rate from which a link may be the reason that a dealing is slow.
+const CONGESTED_UTILIZATION: f64 = 0.5;
 
 /// An attempt whose transcript a quorum has endorsed.
 struct EndorsedAttempt<'a> {
@@ -64,6 +70,28 @@ enum Progress<'a> {
     Ended(AttemptOutcome),
 }
 
+/// What remains known of an attempt that fails or is cancelled.
+#[derive(Default)]
+struct AttemptRecord {
+    /// Whether its manifest names whole rows.
+    is_whole: bool,
+    /// While it deals selectors, the time and the traffic at their start, and the predicted bytes of its plan.
+    dealing: Option<(Instant, TrafficSample, u64)>,
+}
+
+impl AttemptRecord {
+    /// Ends the measurement of the dealing of `round`, if there is one, and adapts this server's capacity to it.
+    fn measure_dealing(&mut self, polls: &Polls, round: Round) -> DealingMeasurement {
+        let Some((start, mut sample, byte_count)) = self.dealing.take() else { return DealingMeasurement::default() };
+        let (context, duration) = (&polls.context, start.elapsed());
+        let is_busy =
+            sample.has_exceeded_rate(&context.traffic, CONGESTED_UTILIZATION * context.link_bytes_per_second as f64);
+        let is_congested = is_busy || context.mesh.is_overloaded();
+        polls.scan_capacity.lock().record_delay(round, byte_count, duration, is_congested);
+        DealingMeasurement { duration, is_congested }
+    }
+}
+
 fn get_format(threshold: usize, pad_set: PadSet, plan: &PollPlan) -> PollFormat {
     PollFormat { threshold: threshold as u16, pad_set, is_whole: plan.is_whole() }
 }
@@ -76,6 +104,7 @@ async fn compute_selectors<C: Channel>(
     report: &PollReport,
     opened: &OpenedFetches,
     fetches: &[Option<&OpenedFetch>],
+    record: &mut AttemptRecord,
 ) -> Result<(PollPlan, UnendorsedSelectors), AttemptError> {
     let mut headers = Vec::from_iter(fetches.iter().map(|fetch| fetch.map(OpenedFetch::get_header)));
     if let Some(source) = details.source {
@@ -86,15 +115,15 @@ async fn compute_selectors<C: Channel>(
         }
     }
     let state = &polls.context.get_view().state;
-    let schemes = BTreeMap::from_iter(
-        state.iter_open_epochs().map(|epoch| (epoch.number % EPOCH_PERIOD, FetchScheme::from_epoch(epoch))),
-    );
+    let epochs = state.iter_open_epochs().map(|epoch| &**epoch);
+    let schemes = list_answerable_epochs(epochs, &selection.holders, session.get_config().threshold);
     let planned = selection.inputs.iter().zip(headers).filter_map(|(id, header)| {
         let (epoch, header) = header?;
         Some(PlannedFetch { id, scheme: *schemes.get(&epoch)?, header })
     });
     let limits = PollLimits {
         is_whole: details.row_holders.is_some(),
+        budget: details.budget,
         long_budget: get_long_budget(state.get_parameters()),
         batch_budget: get_batch_budget(state.get_parameters()),
     };
@@ -104,6 +133,9 @@ async fn compute_selectors<C: Channel>(
     plan.lost_rows = details.lost_rows.clone();
     plan.lines = polls.context.get_view().state.lines.clone();
     polls.record_plan(opened.round, &plan, get_format(session.get_config().threshold, details.pad_set, &plan));
+    let (fetch_count, work) = (plan.get_fetches().len(), plan.get_total_work());
+    tracing::debug!(round = opened.round, fetch_count, ?work, budget = ?details.budget, "polls planned");
+    send_deferrals(polls, opened, &plan);
     let shares = plan.get_fetches().iter().map(|fetch| Some(&opened.find_polls(fetch.id.client)?.share)).collect();
     let inputs = FetchInputs {
         holders: selection.holders.clone(),
@@ -111,16 +143,17 @@ async fn compute_selectors<C: Channel>(
         row_holders: details.row_holders.clone(),
         shares,
     };
+    record.dealing = Some((Instant::now(), TrafficSample::new(&polls.context), plan.get_total_work().bytes));
     let selectors = share_selectors(session, &plan, inputs).await?;
     Ok((plan, selectors))
 }
 
-/// Agrees on a manifest, reshares its selectors, and endorses the transcript. Sets `is_whole` if the manifest names whole rows.
+/// Agrees on a manifest, reshares its selectors, and endorses the transcript.
 async fn prepare_scan<'a>(
     polls: &Polls,
     attempt: &'a Attempt<'_>,
     opened: &Arc<OpenedFetches>,
-    is_whole: &mut bool,
+    record: &mut AttemptRecord,
 ) -> Result<Progress<'a>, AttemptError> {
     let (quorums, round) = (Quorums::from_state(attempt.state), opened.round);
     let used_pad_set = polls.latest_endorsement.lock().filter(|latest| latest.0 == round).map(|(_, pad_set)| pad_set);
@@ -135,19 +168,33 @@ async fn prepare_scan<'a>(
         })
     };
     let report = build_report(opened, quorums.holder_count, &attempt.state.codes, used_pad_set, offers_whole_rows);
+    let own_epochs = BTreeSet::from_iter(opened.iter_polls().map(|(_, fetch)| fetch.epoch));
+    let list_schemes = |servers: &ServerSet| {
+        let epochs = own_epochs.iter().filter_map(|&number| attempt.state.find_open_epoch(number));
+        list_answerable_epochs(epochs.map(|epoch| &**epoch), servers, attempt.state.threshold)
+    };
+    let count_dealers = |servers: &ServerSet| {
+        let counts =
+            list_schemes(servers).into_values().map(|scheme| get_holder_quorum(&scheme, attempt.state.threshold));
+        counts.fold(quorums.holder_count, usize::max)
+    };
     let select_inputs = |reports: &_| {
         let rows = polls.context.get_view().state.rows.clone();
         let quorum = attempt.get_input_quorum(quorums.holder_count);
         let mut inputs =
             select_poll_inputs(attempt.id, reports, quorum, rows, &attempt.state.codes, whole_holder_count);
         inputs.details.lost_rows = polls.collect_row_announcements().find_lost_rows();
+        inputs.details.budget = polls.collect_capacities(attempt.state).choose_budget();
         for selection in inputs.selections.values_mut() {
-            selection.dealers = attempt.remove_corrected_dealers(&selection.dealers, quorum);
+            let quorum = attempt.get_input_quorum(count_dealers(&selection.holders));
+            let dealers = select_dealers(std::mem::take(&mut selection.dealers), &selection.holders, quorum);
+            selection.dealers = attempt.remove_corrected_dealers(&dealers, quorum);
         }
         Ok(inputs)
     };
     let count_repliers = |holder_count| get_replier_count(holder_count, attempt.state.threshold, quorums.reply_count);
-    let awaited_holder_count = count_repliers(attempt.get_candidates().len()).max(quorums.holder_count);
+    let awaited_holder_count =
+        count_repliers(attempt.get_candidates().len()).max(count_dealers(&attempt.get_candidates()));
     // Most windows have old rows, which newcomers lack. If the others are too few, only windows without those are answered.
     let repaired_servers = attempt.state.list_polled_row_holders();
     let find_repliers = |servers: &ServerSet| {
@@ -174,8 +221,12 @@ async fn prepare_scan<'a>(
             AttemptError::LeftOut(manifest.leader)
         }
     })?;
+    let (budget, min_budget) = (inputs.1.budget, polls.collect_capacities(attempt.state).get_min_budget());
+    if !min_budget.fits_budget(budget) {
+        return Err(manifest.describe_refusal(ManifestFault::LowBudget { budget, min_budget }));
+    }
     let mut session = attempt.start_session(&manifest);
-    *is_whole = manifest.inputs.details.row_holders.is_some();
+    record.is_whole = manifest.inputs.details.row_holders.is_some();
     match manifest.inputs.details.row_holders.clone().zip(whole_holder_count) {
         Some((row_holders, count)) => session.require_holders(row_holders, count),
         None => {
@@ -188,10 +239,11 @@ async fn prepare_scan<'a>(
             return Ok(None);
         }
         polls.context.report_phase(round, Phase::Poll);
-        compute_selectors(polls, &mut session, inputs, &report, opened, &fetches).await.map(Some)
+        compute_selectors(polls, &mut session, inputs, &report, opened, &fetches, record).await.map(Some)
     };
     let comparisons = vec![compare_fetches(selection, &report, quorums.holder_count)];
     let selectors = attempt.run_with_comparison(manifest.leader, &report, comparisons, selectors).await?;
+    let dealing = record.measure_dealing(polls, round);
     let end_attempt = |needs_retry| {
         let standby = AttemptOutcome::Standby { participants: manifest.participants.clone() };
         Ok(Progress::Ended(if needs_retry { AttemptOutcome::Failed } else { standby }))
@@ -210,7 +262,10 @@ async fn prepare_scan<'a>(
     if !polls.context.environment.run_blocking(move || record_endorsement(&*disk, round, pad_set, start_round)).await? {
         return end_attempt(false);
     }
-    let own_fetches = fetches.iter().flatten().map(|fetch| PlannedFetch::from_context(&fetch.share.context));
+    // No leader can answer the fetches of the other epochs.
+    let answerable_epochs = list_schemes(&attempt.get_candidates());
+    let own_fetches = fetches.iter().flatten().filter(|fetch| answerable_epochs.contains_key(&fetch.get_header().0));
+    let own_fetches = own_fetches.map(|fetch| PlannedFetch::from_context(&fetch.share.context));
     let own_fetches = own_fetches.filter(|fetch| Some(fetch.scheme.code.get_lanes()) == report.details.code_lanes);
     let (store, ledger_rows) = (polls.dropbox.open_code(plan.get_code()), polls.context.get_view().state.rows.clone());
     let has_rows = |rows| has_other_rows(&store, &rows, &plan.lost_rows);
@@ -232,7 +287,8 @@ async fn prepare_scan<'a>(
         SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers)
     };
     let format = get_format(attempt.state.threshold, pad_set, &plan);
-    let scan = Scan { opened: opened.clone(), plan, selectors, format, rank };
+    let scan =
+        Scan { opened: opened.clone(), plan, selectors, format, rank, dealing, scanned_multiplications: 0.into() };
     Ok(Progress::Endorsed(Box::new(EndorsedAttempt { scan, session, endorsements, is_last })))
 }
 
@@ -346,7 +402,8 @@ impl AttemptPipeline for PollPipeline<'_> {
         wait_for_due_attempt(&self.polls.driver, id, self.wait_for_commit(id.round)).await;
         let view = context.get_view();
         // Mailboxes need fewer servers than an attempt does.
-        self.update_fetches(&view.state, id.round);
+        let opened = self.update_fetches(&view.state, id.round);
+        *self.polls.driver.poll_capacity.lock() = self.polls.assess_capacity(&view.state, &opened);
         let store = self.polls.dropbox.open_code(Code::from_lanes(view.state.codes.polled_lanes));
         let lost_rows = self.polls.collect_row_announcements().find_lost_rows();
         let gaps = store.find_missing_rows(view.state.get_settled_rows());
@@ -358,9 +415,10 @@ impl AttemptPipeline for PollPipeline<'_> {
     }
 
     async fn run_attempt(&self, attempt: Attempt<'_>, view: &LedgerView) -> Result<AttemptOutcome, ServerError> {
-        let (round, mut is_whole) = (attempt.id.round, false);
-        let outcome = self.answer_polls(attempt, view, &mut is_whole).await;
-        if is_whole && matches!(outcome, AttemptOutcome::Failed) {
+        let (round, mut record) = (attempt.id.round, AttemptRecord::default());
+        let outcome = self.answer_polls(attempt, view, &mut record).await;
+        record.measure_dealing(self.polls, round);
+        if record.is_whole && matches!(outcome, AttemptOutcome::Failed) {
             self.polls.whole_row_backoff.lock().record_failure(round);
         }
         Ok(outcome)
@@ -368,8 +426,12 @@ impl AttemptPipeline for PollPipeline<'_> {
 }
 
 impl PollPipeline<'_> {
-    /// Runs `attempt`, and sets `is_whole` if its manifest names whole rows.
-    async fn answer_polls(&self, attempt: Attempt<'_>, view: &LedgerView, is_whole: &mut bool) -> AttemptOutcome {
+    async fn answer_polls(
+        &self,
+        attempt: Attempt<'_>,
+        view: &LedgerView,
+        record: &mut AttemptRecord,
+    ) -> AttemptOutcome {
         let round = attempt.id.round;
         let mut has_quorum = false;
         let work = async {
@@ -377,7 +439,7 @@ impl PollPipeline<'_> {
             let opened = self.update_fetches(&view.state, round);
             let result = tokio::select! {
                 biased;
-                result = Box::pin(prepare_scan(self.polls, &attempt, &opened, is_whole)) => result,
+                result = Box::pin(prepare_scan(self.polls, &attempt, &opened, record)) => result,
                 () = wait_for_slow_leader(&attempt) => Err(AttemptError::Timeout("the first attempt of the polls")),
                 () = self.polls.context.sleep_until_round_time(round + super::REPLY_ROUNDS, LATEST_ATTEMPT_END_TIME) => {
                     Err(AttemptError::Timeout("the attempt"))
@@ -410,7 +472,7 @@ impl PollPipeline<'_> {
         let has_whole_rows = scan.format.is_whole;
         let answer_fetches = async {
             self.wait_for_commit(round).await;
-            answer_short_windows(self.polls, scan).await;
+            queue_scan(self.polls, scan);
         };
         let outcome = async {
             if is_last {

@@ -1,100 +1,252 @@
-//! How many short fetches this server answers in a round, if its processor or its link does not suffice for all.
+//! The work that this server announces it can do for one round's fetches.
 //!
-//! Work that ends too late answers nobody, and delays the next round. All servers therefore answer in one public
-//! [order](qpost_protocol::poll::get_answer_rank), and defer the rest. Whatever their speeds, a reply quorum then shares the first fetches.
+//! That of the link follows from its declared rate and the cost model. That of the processor is measured in earlier scans, whose
+//! duration depends only on the public plan. A link that carries less than predicted lowers the announcement too.
 
 use std::time::Duration;
 
+use qpost_mpc::poll::Work;
 use qpost_protocol::Round;
 
-/// The rounds after one whose replies the link has not carried in which it counts as full.
+/// The fraction of a round for which the link and the processor are planned. Repair and retries get the rest.
+const PLANNED_ROUND_FRACTION: f64 = 0.8;
+/// The rounds after one whose polls the link has not carried in time in which it counts as full.
 const FULL_LINK_ROUNDS: Round = 4;
-/// The fetches divided by this are answered however full the link is, so that four doublings restore all.
-const MIN_ANSWERED_DIVISOR: usize = 16;
+/// One round's measurement changes the limit of the link by at most this factor.
+const MAX_LIMIT_STEP: f64 = 2.0;
+/// A slice that computes for less than this fraction of a round mostly measures its overhead, and lowers no estimate.
+const MIN_MEASURED_ROUND_FRACTION: f64 = 1.0 / 16.0;
+/// The fraction of a round for which one slice of a scan computes.
+const SLICE_ROUND_FRACTION: f64 = 0.25;
 
-/// The measured costs of this server's scans and replies.
-#[derive(Default)]
+/// How the link has carried the selectors of one attempt.
+#[derive(Clone, Copy, Default)]
+pub struct DealingMeasurement {
+    pub duration: Duration,
+    /// Whether the link was busy, or frames were late because of queues.
+    pub is_congested: bool,
+}
+
+/// The measured speed of this server's scans and link.
 pub struct ScanCapacity {
+    round_duration: Duration,
+    /// It is infinite until a slice has been slow enough to measure.
+    multiplications_per_second: f64,
     /// The time for which the latest slice read rows. It does not fall with the number of fetches.
-    read_duration: Duration,
-    /// The rest of that slice's time, for each fetch.
-    fetch_duration: Duration,
-    /// The most fetches of a round whose replies the link carries, if it has had a backlog.
-    link_limit: Option<usize>,
-    /// The latest round whose replies the link has not carried in time.
-    pub full_link_round: Option<Round>,
+    pub read_duration: Duration,
+    /// The predicted bytes of the latest plan.
+    planned_bytes: u64,
+    /// The predicted bytes that the link carries in time, if it has recently been full.
+    link_limit: Option<u64>,
+    /// The latest round whose polls the link has not carried in time.
+    full_link_round: Option<Round>,
+}
+
+/// Returns the bytes that a link of `bytes_per_second` leaves for fetches, if the rest of a round takes `other_bytes`.
+///
+/// If that leaves them little of the planned time, they get half of what it leaves of the whole round.
+fn get_free_bytes(bytes_per_second: u64, round_duration: Duration, other_bytes: u64) -> u64 {
+    let round_bytes = bytes_per_second as f64 * round_duration.as_secs_f64();
+    let [planned_bytes, free_bytes] = [PLANNED_ROUND_FRACTION * round_bytes, round_bytes]
+        .map(|byte_count| (byte_count as u64).saturating_sub(other_bytes));
+    planned_bytes.max(free_bytes / 2)
 }
 
 impl ScanCapacity {
-    /// Returns whether the link has recently been too slow for the replies, as of `round`.
+    pub fn new(round_duration: Duration) -> Self {
+        Self {
+            round_duration,
+            multiplications_per_second: f64::INFINITY,
+            read_duration: Duration::ZERO,
+            planned_bytes: 0,
+            link_limit: None,
+            full_link_round: None,
+        }
+    }
+
+    /// Returns whether the link has recently been too slow for the polls, as of `round`.
     pub fn has_full_link(&self, round: Round) -> bool {
         self.full_link_round.is_some_and(|full_round| full_round.abs_diff(round) <= FULL_LINK_ROUNDS)
     }
 
-    /// Returns how many of a round's `fetch_count` fetches the link allows. `has_backlog` is whether it still holds the
-    /// replies of an earlier round.
-    pub fn update_link_limit(&mut self, fetch_count: usize, has_backlog: bool) -> usize {
-        let previous_limit = self.link_limit.unwrap_or(fetch_count).min(fetch_count);
-        let limit = if has_backlog { previous_limit / 2 } else { 2 * previous_limit };
-        let limit = limit.max(fetch_count.div_ceil(MIN_ANSWERED_DIVISOR)).min(fetch_count);
-        self.link_limit = (limit < fetch_count).then_some(limit);
-        limit
+    fn count_multiplications(&self, duration: Duration) -> u64 {
+        (self.multiplications_per_second * duration.as_secs_f64()) as u64
     }
 
-    /// Returns how many of `fetch_count` fetches the next slice has, if the scan should end in `remaining`. A round's
-    /// first slice has at least one.
-    pub fn choose_slice_length(&self, fetch_count: usize, remaining: Duration, is_first: bool) -> usize {
-        let count_fetches = |duration: Duration| duration.div_duration_f64(self.fetch_duration) as usize;
-        let available = remaining.saturating_sub(self.read_duration);
-        if self.fetch_duration.is_zero() || count_fetches(available) >= fetch_count {
-            return if is_first || !available.is_zero() { fetch_count } else { 0 };
+    /// Returns the announcement of a server whose link has `bytes_per_second`, and carries `other_bytes` in each round.
+    /// `unfinished_multiplications` remain of earlier scans.
+    pub fn get_capacity(&self, bytes_per_second: u64, other_bytes: u64, unfinished_multiplications: u64) -> Work {
+        let planned_duration = self.round_duration.mul_f64(PLANNED_ROUND_FRACTION);
+        // Deferring further fetches would not shorten the reads.
+        let scan_duration = planned_duration - self.read_duration.min(planned_duration / 2);
+        Work {
+            bytes: get_free_bytes(bytes_per_second, self.round_duration, other_bytes)
+                .min(self.link_limit.unwrap_or(u64::MAX)),
+            multiplications: self.count_multiplications(scan_duration).saturating_sub(unfinished_multiplications),
         }
-        // Half of the time allows for a wrong estimate. A slice that reads for longer than it computes wastes its time.
-        let length = count_fetches((available / 2).max(self.read_duration)).clamp(1, fetch_count.max(1));
-        if is_first || length <= count_fetches(available) { length.min(fetch_count) } else { 0 }
     }
 
-    /// Records that a slice of `fetch_count` fetches has run for `duration`, of which it read rows for `read_duration`.
-    pub fn record_slice(&mut self, fetch_count: usize, duration: Duration, read_duration: Duration) {
-        if fetch_count > 0 {
-            self.read_duration = read_duration;
-            self.fetch_duration = duration.saturating_sub(read_duration) / fetch_count as u32;
+    /// Records that the polls of `round`, which were predicted to have `byte_count` bytes, have waited for the link for
+    /// `duration` so far. Unless it `is_congested`, slow servers or failures were the cause.
+    pub fn record_delay(&mut self, round: Round, byte_count: u64, duration: Duration, is_congested: bool) {
+        self.planned_bytes = byte_count;
+        if is_congested && duration > self.round_duration.mul_f64(PLANNED_ROUND_FRACTION) {
+            (self.link_limit, self.full_link_round) = (Some(self.scale_bytes(byte_count, duration)), Some(round));
         }
+    }
+
+    /// Records that all bytes of those polls are queued after `duration`.
+    pub fn record_completion(&mut self, round: Round, byte_count: u64, duration: Duration) {
+        if duration <= self.round_duration.mul_f64(PLANNED_ROUND_FRACTION) {
+            let raised_limit = self.link_limit.map(|limit| limit.max(self.scale_bytes(byte_count, duration)));
+            self.link_limit = raised_limit.filter(|_| self.has_full_link(round));
+        }
+    }
+
+    /// Records that the replies of a round before `round` are still queued.
+    pub fn record_backlog(&mut self, round: Round) {
+        self.record_delay(round, self.planned_bytes, Duration::MAX, true);
+    }
+
+    /// Returns the bytes that take the planned time, if `byte_count` take `duration`.
+    fn scale_bytes(&self, byte_count: u64, duration: Duration) -> u64 {
+        let factor = PLANNED_ROUND_FRACTION * self.round_duration.div_duration_f64(duration);
+        (byte_count as f64 * factor.clamp(1.0 / MAX_LIMIT_STEP, MAX_LIMIT_STEP)) as u64
+    }
+
+    /// Returns the multiplications of the next slice of a scan that expires after `remaining`. Each slice reads the rows again.
+    pub fn choose_slice_size(&self, remaining: Duration) -> u64 {
+        let duration = self.round_duration.mul_f64(SLICE_ROUND_FRACTION).max(2 * self.read_duration);
+        // Half of the time allows for a wrong estimate.
+        self.count_multiplications(
+            duration.min(remaining.saturating_sub(self.read_duration) / 2).max(Duration::from_nanos(1)),
+        )
+    }
+
+    /// Records that a slice of `multiplications` has run for `duration`, of which it read rows for `read_duration`. Unless it
+    /// `is_complete`, it is assumed to need as long again.
+    pub fn record_slice(
+        &mut self,
+        multiplications: u64,
+        duration: Duration,
+        read_duration: Duration,
+        is_complete: bool,
+    ) {
+        let compute_duration = duration.saturating_sub(read_duration);
+        let rate = multiplications.max(1) as f64 / compute_duration.as_secs_f64();
+        let is_measured = compute_duration >= self.round_duration.mul_f64(MIN_MEASURED_ROUND_FRACTION);
+        self.multiplications_per_second = match (is_complete, is_measured) {
+            (true, true) => rate,
+            (true, false) => self.multiplications_per_second.max(rate),
+            (false, true) => self.multiplications_per_second.min(rate / 2.0),
+            (false, false) => self.multiplications_per_second,
+        };
+        self.read_duration = if is_complete { read_duration } else { self.read_duration.max(read_duration) };
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZeroU32;
+
+    use qpost_mpc::poll::{FetchShape, predict_other_bytes};
+    use qpost_protocol::parameters::Parameters;
+    use qpost_protocol::poll::{FetchScheme, FetchWidth, Window};
+
+    use super::super::budget::Capacities;
     use super::*;
+    use crate::get_pacing_rate;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const ROUND: Duration = Duration::from_secs(60);
 
-    /// Returns the slices of 1,000 fetches within 60 s, if each slice takes `read_seconds` and `fetch_millis` per fetch.
-    fn list_slices(read_seconds: u32, fetch_millis: u32) -> Vec<usize> {
-        let (mut capacity, mut remaining, mut slices) = (ScanCapacity::default(), 60 * SECOND, Vec::new());
-        let get_duration = |length| read_seconds * SECOND + length as u32 * fetch_millis * SECOND / 1000;
-        capacity.record_slice(10, get_duration(10), read_seconds * SECOND);
-        while let length @ 1.. =
-            capacity.choose_slice_length(1000 - slices.iter().sum::<usize>(), remaining, slices.is_empty())
-        {
-            remaining = remaining.saturating_sub(get_duration(length));
-            slices.push(length);
+    /// Returns the fetches of half rows that fit the budget, relative to the scheduled ones. A tenth of `server_count` servers has
+    /// `slow_mbit_per_second`, and `lost_count` others are down. Each scans 20e9 multiplications per second.
+    fn compute_headroom(
+        [server_count, lost_count, client_count]: [usize; 3],
+        [mbit_per_second, slow_mbit_per_second]: [u32; 2],
+    ) -> f64 {
+        let parameters = Parameters::derive_defaults(server_count, client_count, ROUND, 0);
+        let (scheme, live_count) = (FetchScheme::from_parameters(&parameters, server_count), server_count - lost_count);
+        let other_bytes = predict_other_bytes(&parameters, &scheme, live_count, client_count);
+        let capacity = ScanCapacity { multiplications_per_second: 20e9, ..ScanCapacity::new(ROUND) };
+        let announce_capacity = |server| {
+            let mbit_per_second = if server < server_count / 10 { slow_mbit_per_second } else { mbit_per_second };
+            capacity.get_capacity(get_pacing_rate(NonZeroU32::new(mbit_per_second), ROUND), other_bytes, 0)
+        };
+        let budget =
+            Capacities::new(&Vec::from_iter((0..live_count).map(announce_capacity)), scheme.threshold).choose_budget();
+        let work = FetchShape::new(scheme, &Window::from_end(1 << 30), FetchWidth::Half).predict_work(live_count);
+        let counts = budget.combine_with(work, u64::saturating_div);
+        println!("other_bytes is {other_bytes}, work is {work:?}, and counts is {counts:?}");
+        counts.bytes.min(counts.multiplications) as f64 / (client_count / 2) as f64
+    }
+
+    /// The further fetches are the repetitions of a failed round, and the long ones, which have twice the bytes of all short ones.
+    #[test]
+    fn budget_of_the_reference_network_admits_everything_also_after_the_loss_of_30_percent() {
+        for lost_count in [0, 100, 150] {
+            let headroom = compute_headroom([500, lost_count, 5000], [20, 5]);
+            assert!(headroom > 4.0, "lost_count is {lost_count}, and headroom is {headroom}");
         }
-        slices
     }
 
     #[test]
-    fn scan_is_sliced_only_if_that_lets_it_end_in_time() {
-        assert_eq!(list_slices(1, 50), [1000]);
-        assert_eq!(list_slices(4, 125), [224, 96, 32]);
-        // Fewer fetches would not shorten a scan that waits for the disk.
-        assert_eq!(list_slices(70, 10), [1000]);
+    fn budgets_of_the_crowded_and_the_large_network_admit_all_scheduled_fetches() {
+        for counts in [[500, 0, 25_000], [500, 100, 25_000], [1000, 0, 50_000], [1000, 200, 50_000]] {
+            let headroom = compute_headroom(counts, [50, 50]);
+            assert!(headroom >= 1.0, "counts is {counts:?}, and headroom is {headroom}");
+        }
     }
 
     #[test]
-    fn backlog_halves_the_answered_fetches_and_four_rounds_restore_them() {
-        let mut capacity = ScanCapacity::default();
-        let limits = [0, 1, 1, 1, 1, 1, 0, 0, 0, 0].map(|backlog| capacity.update_link_limit(1600, backlog == 1));
-        assert_eq!(limits, [1600, 800, 400, 200, 100, 100, 200, 400, 800, 1600]);
+    fn other_bytes_are_predicted_for_any_number_of_live_servers() {
+        for (server_count, client_count) in [(5, 1), (10, 3), (33, 500), (200, 70_000)] {
+            let parameters = Parameters::derive_defaults(server_count, client_count, ROUND, 0);
+            let scheme = FetchScheme::from_parameters(&parameters, server_count);
+            for live_count in (0..server_count + 9).step_by(server_count / 20 + 1) {
+                let [idle_bytes, full_bytes] =
+                    [0, 2 * client_count].map(|count| predict_other_bytes(&parameters, &scheme, live_count, count));
+                assert!(
+                    (1..=full_bytes).contains(&idle_bytes),
+                    "server_count is {server_count}, and live_count is {live_count}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_slice_that_is_long_enough_to_measure_lowers_the_scan_capacity() {
+        let mut capacity = ScanCapacity::new(ROUND);
+        let slices =
+            [(10, 1, true), (1000, 10, true), (10, 1, true), (900, 30, false), (900, 1, false), (500, 1, true)];
+        let record_slice = |(multiplications, seconds, is_complete): (u64, u32, bool)| {
+            capacity.record_slice(multiplications, (seconds + 8) * SECOND, 8 * SECOND, is_complete);
+            capacity.get_capacity(0, 0, 100).multiplications
+        };
+        assert_eq!(slices.map(record_slice), [u64::MAX - 100, 3900, 3900, 500, 500, 19_900]);
+    }
+
+    /// The link is declared far too fast. It carries 1,000 bytes in 48 s, and from round 10 on all.
+    #[test]
+    fn link_below_its_declared_rate_gets_what_it_carries_and_all_within_four_rounds_of_its_recovery() {
+        let mut capacity = ScanCapacity::new(ROUND);
+        let run_round = |round| {
+            let byte_count = capacity.get_capacity(1 << 20, 0, 0).bytes.min(8000);
+            let duration = if round < 10 { SECOND + byte_count as u32 * 48 * SECOND / 1000 } else { SECOND };
+            capacity.record_delay(round, byte_count, duration, true);
+            capacity.record_completion(round, byte_count, duration);
+            byte_count
+        };
+        let byte_counts = Vec::from_iter((0..16).map(run_round));
+        assert!(byte_counts[3..9].iter().all(|count| (900..=1000).contains(count)), "byte_counts is {byte_counts:?}");
+        assert_eq!(byte_counts[14..], [8000; 2], "byte_counts is {byte_counts:?}");
+    }
+
+    #[test]
+    fn slow_attempt_on_an_idle_link_lowers_no_capacity() {
+        let mut capacity = ScanCapacity::new(ROUND);
+        capacity.record_delay(1, 1000, 2 * ROUND, false);
+        assert_eq!((capacity.get_capacity(1000, 8000, 0).bytes, capacity.has_full_link(1)), (40_000, false));
     }
 }

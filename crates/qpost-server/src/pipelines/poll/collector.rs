@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qpost_field::Fp;
-use qpost_protocol::reply::PadSet;
+use qpost_protocol::reply::{DeferralTags, PadSet};
 use qpost_protocol::{ClientId, ServerId, ServerSet};
 use tokio::time::Instant;
 
@@ -38,6 +38,7 @@ pub struct RelayedRound {
     started_counts: BTreeMap<(ServerId, ClientId), usize>,
     pending: BTreeMap<(ClientId, ReplyKind), PendingReply>,
     finished: BTreeSet<(ClientId, ReplyKind)>,
+    deferrals: BTreeMap<ClientId, DeferralTags>,
 }
 
 impl RelayedRound {
@@ -77,6 +78,20 @@ impl RelayedRound {
 
         for (client, contribution) in contributions {
             self.add_contribution((client, message.kind), (sender, contribution), live_servers, straggler_timeout);
+        }
+    }
+
+    /// Adds the `tags` of `sender`. A client is told of its deferral once more than t of its tags must be valid.
+    pub fn add_deferrals(&mut self, sender: ServerId, tags: &[(ClientId, Fp)]) {
+        for &(client, tag) in tags {
+            let Some(fetch) = self.fetches.get(&client) else { continue };
+            let (tags, required_count) = (self.deferrals.entry(client).or_default(), 2 * fetch.epoch.threshold + 1);
+            if tags.len() < required_count && fetch.epoch.find_holder_index(sender).is_some() {
+                tags.insert(sender, tag);
+                if tags.len() == required_count {
+                    fetch.send_deferral(tags);
+                }
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use super::Polls;
 use super::fetches::{OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
-use super::scans::run_long_scans;
+use super::scans::run_scans;
 use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
@@ -81,7 +81,7 @@ pub async fn run_gateway(
         biased;
         never = answer_mailbox_reads(polls, mailboxes, fetches) => Ok(never),
         never = run_forwarding(polls) => Ok(never),
-        never = run_long_scans(polls) => Ok(never),
+        never = run_scans(polls) => Ok(never),
         never = polls.run_reply_timeouts() => Ok(never),
     }
 }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use qpost_mpc::poll::Work;
 use qpost_protocol::code::DropboxCodes;
 use qpost_protocol::codec::hash_value;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::parameters::{get_dealer_quorum, get_transcript_quorum};
 use qpost_protocol::poll::{FetchScheme, FetchWidth};
 use qpost_protocol::reply::PadSet;
@@ -13,7 +15,7 @@ use qpost_protocol::{Digest, ServerId, ServerSet, SubmissionId, SubmissionSet};
 use serde::{Deserialize, Serialize};
 
 use super::fetches::{OpenedFetch, OpenedFetches};
-use super::headers::count_header_bytes;
+use super::headers::{EPOCH_PERIOD, count_header_bytes};
 use super::lost_rows::RowAnnouncements;
 use super::width::list_row_holders;
 use crate::attempt::{Attempt, AttemptId};
@@ -68,6 +70,8 @@ pub struct PollDetails {
     pub pad_set: PadSet,
     /// If the attempt answers whole rows, the holders that have offered them.
     pub row_holders: Option<ServerSet>,
+    /// The work within which the plan admits fetches.
+    pub budget: Work,
 }
 
 pub fn build_report(
@@ -113,6 +117,26 @@ fn select_source(attempt: AttemptId, reports: &[(ServerId, &PollReport)], fetche
     candidates.min_by_key(|id| hash_value("header source", &(attempt, id)))
 }
 
+/// Returns the servers that must hold a fetch of `scheme` in order to check and answer it under `threshold`.
+pub fn get_holder_quorum(scheme: &FetchScheme, threshold: usize) -> usize {
+    get_dealer_quorum(threshold, scheme.get_input_degree()).max(scheme.get_reply_quorum(FetchWidth::Narrow))
+}
+
+/// Returns those of `epochs` whose key holders among `servers` can check and answer their fetches under `threshold`, with their
+/// schemes. An epoch from before a loss needs more of them than the current one.
+pub fn list_answerable_epochs<'a>(
+    epochs: impl Iterator<Item = &'a Epoch>,
+    servers: &ServerSet,
+    threshold: usize,
+) -> BTreeMap<u64, FetchScheme> {
+    let find_scheme = |epoch: &Epoch| {
+        let (scheme, holders) =
+            (FetchScheme::from_epoch(epoch), epoch.holders.iter().filter(|holder| servers.contains(holder.id)));
+        (holders.count() >= get_holder_quorum(&scheme, threshold)).then_some((epoch.number % EPOCH_PERIOD, scheme))
+    };
+    epochs.filter_map(find_scheme).collect()
+}
+
 /// The sizes that a poll attempt needs.
 #[derive(Clone, Copy)]
 pub struct Quorums {
@@ -127,8 +151,7 @@ pub struct Quorums {
 impl Quorums {
     pub fn from_state(state: &LedgerState) -> Self {
         let scheme = FetchScheme::from_epoch(&state.epoch);
-        let holder_count = get_dealer_quorum(state.threshold, scheme.get_input_degree())
-            .max(scheme.get_reply_quorum(FetchWidth::Narrow));
+        let holder_count = get_holder_quorum(&scheme, state.threshold);
         let participant_count = holder_count.max(get_transcript_quorum(state.members.len(), state.threshold));
         Self { holder_count, reply_count: scheme.get_reply_quorum(FetchWidth::Half), participant_count }
     }
@@ -177,6 +200,7 @@ pub fn select_poll_inputs(
         code_lanes,
         pad_set,
         row_holders,
+        budget: Work::default(),
     };
     InputManifest { selections: [(FETCH_GROUP, selection)].into(), details }
 }

@@ -1,6 +1,7 @@
 //! Clients read their mailboxes and poll the dropbox, through a gateway.
 
 mod attempts;
+mod budget;
 mod capacity;
 mod collector;
 mod confirmations;
@@ -10,6 +11,7 @@ mod headers;
 mod lost_rows;
 mod mailbox;
 mod manifest;
+mod paced_sender;
 mod pending_reply;
 mod replies;
 mod reply_window;
@@ -19,7 +21,7 @@ mod senders;
 mod sufficiency;
 mod width;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -27,22 +29,23 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use qpost_dropbox::Dropbox;
 use qpost_field::Fp;
-use qpost_mpc::poll::PollPlan;
+use qpost_mpc::poll::{PollPlan, Work, predict_other_bytes};
 use qpost_protocol::codec::{decode, encode};
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, list_gateways};
 use qpost_protocol::reply::{PadSet, PollFormat, RowAvailability};
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep_until;
 
 pub use self::attempts::PollPipeline;
+use self::budget::Capacities;
 use self::capacity::ScanCapacity;
 use self::collector::RelayedRound;
 use self::confirmations::RecentConfirmations;
 pub use self::fetches::deliver_fetch_batch;
-use self::fetches::repeat_batch;
+use self::fetches::{OpenedFetches, repeat_batch};
 use self::lost_rows::RowAnnouncements;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
@@ -53,6 +56,7 @@ use crate::attempt::AttemptDriver;
 use crate::context::Context;
 use crate::entry::find_accepting_epoch;
 use crate::inputs::BatchInbox;
+use crate::ledger::LedgerState;
 use crate::membership::EpochKeys;
 use crate::transport::Topic;
 
@@ -60,6 +64,9 @@ use crate::transport::Topic;
 const REPLY_ROUNDS: Round = 2;
 /// A stored ledger that is more rounds behind the clock is *stale*. Its disk may be an old copy, which lacks endorsements.
 const MAX_FRESH_LEDGER_AGE: Round = 6;
+
+/// Replies that have been queued for longer are a backlog, behind which those of a further round would be too late.
+const MAX_REPLY_QUEUE_ROUNDS: f64 = 0.6;
 
 /// This server's work as the gateway of some clients, and as a key holder that answers fetches.
 pub struct Polls {
@@ -75,6 +82,8 @@ pub struct Polls {
     rounds: Mutex<BTreeMap<Round, RelayedRound>>,
     shares_added: Notify,
     withheld_shares: Mutex<WithheldShares>,
+    /// The scans whose short windows are unanswered, oldest first.
+    short_scans: watch::Sender<VecDeque<Arc<Scan>>>,
     next_long_scan: watch::Sender<Option<Arc<Scan>>>,
     /// The round and the pads of the latest endorsement of this process. Only the durable record prevents their reuse.
     latest_endorsement: Mutex<Option<(Round, PadSet)>>,
@@ -90,6 +99,8 @@ impl Polls {
         let is_fresh = start_round.abs_diff(context.get_view().state.round) <= MAX_FRESH_LEDGER_AGE;
         Self {
             start_round,
+            scan_capacity: Mutex::new(ScanCapacity::new(context.parameters.get_round_duration())),
+            short_scans: watch::Sender::default(),
             first_round: start_round.saturating_sub(is_fresh.into()),
             context,
             epoch_keys,
@@ -102,7 +113,6 @@ impl Polls {
             next_long_scan,
             latest_endorsement,
             whole_row_backoff: Mutex::default(),
-            scan_capacity: Mutex::default(),
         }
     }
 
@@ -199,13 +209,25 @@ impl Polls {
         }
     }
 
-    /// Records that the fetches of `clients` in `round` may be deferred for lack of capacity. That is no failure of whole rows,
-    /// after which their clients would ask for twice the work.
-    fn record_overload(&self, round: Round, clients: &[ClientId]) {
-        if let Some(relayed) = self.rounds.lock().get(&round) {
-            let fetches = clients.iter().filter_map(|client| relayed.fetches.get(client));
-            fetches.for_each(|fetch| fetch.plan.lock().is_planned = false);
+    /// Returns the work that this server can do for `opened`, besides the rest of their round.
+    fn assess_capacity(&self, state: &LedgerState, opened: &OpenedFetches) -> Work {
+        let (context, mut capacity) = (&self.context, self.scan_capacity.lock());
+        let max_delay = context.parameters.get_round_duration().mul_f64(MAX_REPLY_QUEUE_ROUNDS);
+        if context.mesh.get_queue_delay(Topic::Reply.get_priority()) > max_delay {
+            capacity.record_backlog(opened.round);
         }
+        let (scheme, live_count) = (FetchScheme::from_epoch(&state.epoch), self.list_live_servers().len());
+        let other_bytes = predict_other_bytes(state.get_parameters(), &scheme, live_count, opened.fetches.len());
+        tracing::debug!(round = opened.round, other_bytes, "predicted the rest of the round");
+        let unfinished = self.short_scans.borrow().iter().map(|scan| scan.count_unfinished_multiplications()).sum();
+        capacity.get_capacity(context.link_bytes_per_second, other_bytes, unfinished)
+    }
+
+    /// Returns the capacities that the live members have announced last.
+    fn collect_capacities(&self, state: &LedgerState) -> Capacities {
+        let members = self.list_live_servers().intersection(&state.get_member_set());
+        let links = self.driver.inbox.state.lock().collect_links(&members);
+        Capacities::new(&Vec::from_iter(links.0.values().map(|status| status.poll_capacity)), state.threshold)
     }
 
     /// Sends the second parts of the replies to the fetches before `round`, whose deadline has come.
@@ -223,6 +245,14 @@ impl Polls {
             Ok(ReplyMessage::Shares(shares)) => shares,
             Ok(ReplyMessage::Requests(round, pad_set, requests)) => {
                 return answer_requests(self, from, round, pad_set, requests);
+            }
+            Ok(ReplyMessage::Deferrals(round, tags)) => {
+                return self
+                    .rounds
+                    .lock()
+                    .get_mut(&round)
+                    .into_iter()
+                    .for_each(|relayed| relayed.add_deferrals(from, &tags));
             }
             Ok(ReplyMessage::BatchRequest(round)) => return repeat_batch(self, from, round),
             Err(_) => return,

@@ -14,8 +14,8 @@ use qpost_protocol::codec::hash_value;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, FetchWidth, PriorityLimit};
 use qpost_protocol::reply::{
-    ChecksumSeed, Checksums, MailboxReply, MailboxReplyId, PaddedShares, PollFormat, PollOutcome, PollReply,
-    RowAvailability,
+    ChecksumSeed, Checksums, DeferralTags, MailboxReply, MailboxReplyId, PaddedShares, PollFormat, PollOutcome,
+    PollReply, RowAvailability,
 };
 use qpost_protocol::wire::Response;
 use qpost_protocol::{ServerId, ServerSet, SubmissionId};
@@ -58,7 +58,7 @@ pub struct RelayedFetch {
 #[derive(Clone, Copy, Default)]
 pub struct PlanSummary {
     pub priority_limit: PriorityLimit,
-    /// Whether the plan has the fetch, and this server's capacity suffices for it.
+    /// Whether the plan has the fetch.
     pub is_planned: bool,
     pub availability: RowAvailability,
 }
@@ -149,6 +149,14 @@ impl RelayedFetch {
         // A client that has left, or does not read, covers the same rows in a later pass.
         _ = self.responses.try_send(response.into());
         self.send_second_part();
+    }
+
+    /// Sends the proof that the polls exceed the budget, unless they have had a reply.
+    pub fn send_deferral(&self, tags: &DeferralTags) {
+        self.send_response(Response::Polls {
+            round: self.id.round,
+            reply: PollReply::from_deferral_tags(&self.epoch, tags),
+        });
     }
 
     /// Sends the finished mailbox replies whose commit is among `confirmations`.

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use qpost_field::{Elements, Fp};
+use qpost_mpc::poll::PollPlan;
 use qpost_protocol::codec::encode;
 use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::poll::FetchWidth;
-use qpost_protocol::reply::{ChecksumSeed, MailboxFormat, PadSet, PollFormat, pad_mailbox_share, pad_poll_share};
+use qpost_protocol::reply::{
+    ChecksumSeed, MailboxFormat, PadSet, PollFormat, compute_deferral_tag, pad_mailbox_share, pad_poll_share,
+};
 use qpost_protocol::{ClientId, Round, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::fetches::OpenedFetch;
+use super::fetches::{OpenedFetch, OpenedFetches};
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
 use crate::transport::Topic;
@@ -54,6 +57,8 @@ pub enum ReplyMessage {
     Requests(Round, PadSet, Vec<ShareRequest>),
     /// From a key holder that was not connected when the receiver forwarded the fetches of that round.
     BatchRequest(Round),
+    /// From a key holder: its tag for each fetch of that round which its plan defers.
+    Deferrals(Round, Vec<(ClientId, Fp)>),
 }
 
 /// A client, and a seed if the gateway needs only the checksum of the share.
@@ -177,6 +182,20 @@ pub fn send_reply_shares<'a>(
         stored.append(&mut withheld);
     }
     messages.into_iter().map(|(gateway, message)| (gateway, send_message(polls, gateway, message))).collect()
+}
+
+/// Sends the gateways this server's tag for each of `opened` that `plan` defers.
+pub fn send_deferrals(polls: &Polls, opened: &OpenedFetches, plan: &PollPlan) {
+    let deferred = opened.iter_polls().filter(|(_, fetch)| plan.is_deferred(fetch.share.context.id));
+    let tags = deferred.map(|(client, fetch)| (client, compute_deferral_tag(&fetch.link_key, fetch.share.context.id)));
+    let mut messages = BTreeMap::<_, Vec<_>>::new();
+    for (fetch, tag) in opened.attach_fetches(tags).into_iter().flatten() {
+        messages.entry(fetch.gateway).or_default().push((fetch.get_client(), tag));
+    }
+    for (gateway, tags) in messages {
+        let payload = encode(&ReplyMessage::Deferrals(opened.round, tags));
+        polls.context.send_payload(gateway, Topic::Reply, "poll return", payload);
+    }
 }
 
 /// Sends `gateway` the checksum of each withheld share, and the share itself, at most once.
