@@ -29,6 +29,6 @@ mod tests;
 pub use cost::{FetchShape, Work, predict_other_bytes};
 pub use endorsement::{Endorsements, Readiness, endorse_selectors};
 pub use plan::{PlannedFetch, PollLimits, PollPlan};
-pub use rows::RowSource;
+pub use rows::{ReadPart, RowSource};
 pub use scan::{has_window_rows, scan_windows};
 pub use selectors::{FetchInputs, SelectorShares, UnendorsedSelectors, share_selectors};

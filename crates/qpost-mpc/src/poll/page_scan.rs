@@ -90,7 +90,7 @@ struct LineShares {
     shares: Vec<Vec<Fp>>,
 }
 
-impl<'a, S: RowSource> PageRows<'a, S> {
+impl<'a, S: RowSource + Sync> PageRows<'a, S> {
     pub fn new(plan: &'a PollPlan, series: PageSeries, source: &'a S) -> Self {
         Self { plan, series, source, latest_lines: RefCell::default() }
     }
@@ -101,12 +101,15 @@ impl<'a, S: RowSource> PageRows<'a, S> {
         let page @ Page { block, slice, .. } = Page { shape, block: index / slice_count, slice: index % slice_count };
         let (lines, row_offset) =
             (intersect_rows(&geometry.get_lines(block), &(start..end)), geometry.get_row_offset(slice));
-        let read_line = |line| match self.plan.lines.find_line_rows(line)?.nth(row_offset as usize) {
-            Some(row) => self.source.read_rows(row..row + 1),
-            None => Some(Vec::new()),
-        };
+        let (plan, source) = (self.plan, self.source);
+        let read_line =
+            |offset: usize| match plan.lines.find_line_rows(lines.start + offset as u64)?.nth(row_offset as usize) {
+                Some(row) => source.read_rows(row..row + 1),
+                None => Some(Vec::new()),
+            };
         let latest = self.latest_lines.take().filter(|latest| (latest.block, latest.row_offset) == (block, row_offset));
-        let shares = latest.map(|latest| latest.shares).or_else(|| lines.clone().map(read_line).collect())?;
+        let shares =
+            latest.map(|latest| latest.shares).or_else(|| source.read_parts(lines.clone().count(), &read_line))?;
         let is_lost = |&line: &u64| {
             let row = self.plan.lines.find_line_rows(line).and_then(|mut rows| rows.nth(row_offset as usize));
             row.is_some_and(|row| self.plan.lost_rows.has_any_row(&(row..row + 1)))
@@ -138,7 +141,7 @@ impl<'a, S: RowSource> PageRows<'a, S> {
     }
 }
 
-impl<S: RowSource> RowSource for PageRows<'_, S> {
+impl<S: RowSource + Sync> RowSource for PageRows<'_, S> {
     /// [`has_page_rows`] decides that for a whole window.
     fn has_rows(&self, _indices: Range<u64>) -> bool {
         true

@@ -7,6 +7,9 @@ use qpost_protocol::window::{ResidueClass, intersect_rows};
 
 use super::plan::PollPlan;
 
+/// Reads the part of some rows that has the given index.
+pub type ReadPart<'a> = dyn Fn(usize) -> Option<Vec<Fp>> + Sync + 'a;
+
 /// One server's verified code shares of the dropbox.
 pub trait RowSource {
     /// Returns whether all of `rows` are stored.
@@ -14,6 +17,11 @@ pub trait RowSource {
 
     /// Returns the concatenated shares of `rows`, or `None` if one is missing or damaged.
     fn read_rows(&self, rows: Range<u64>) -> Option<Vec<Fp>>;
+
+    /// Returns `read_part(index)` for each index below `count`, unless one fails. A source may run them concurrently.
+    fn read_parts(&self, count: usize, read_part: &ReadPart<'_>) -> Option<Vec<Vec<Fp>>> {
+        (0..count).map(read_part).collect()
+    }
 }
 
 /// The rows of `source`, with zeros in those that `plan` voids or has lost.
@@ -46,6 +54,10 @@ impl<S: RowSource> RowSource for PlannedRows<'_, S> {
         }
         Some(elements)
     }
+
+    fn read_parts(&self, count: usize, read_part: &ReadPart<'_>) -> Option<Vec<Vec<Fp>>> {
+        self.source.read_parts(count, read_part)
+    }
 }
 
 /// The rows of `source` that are in `class`, by their indices.
@@ -54,7 +66,7 @@ pub(super) struct ClassRows<'a, S> {
     pub source: &'a S,
 }
 
-impl<S: RowSource> RowSource for ClassRows<'_, S> {
+impl<S: RowSource + Sync> RowSource for ClassRows<'_, S> {
     fn has_rows(&self, indices: Range<u64>) -> bool {
         let get_rows = || self.class.get_row(indices.start)..self.class.get_row(indices.end - 1) + 1;
         indices.is_empty() || self.source.has_rows(get_rows())
@@ -64,7 +76,10 @@ impl<S: RowSource> RowSource for ClassRows<'_, S> {
         if self.class.get_stride() == 1 {
             return self.source.read_rows(indices);
         }
-        let rows = indices.map(|index| self.class.get_row(index)).map(|row| self.source.read_rows(row..row + 1));
-        Some(rows.collect::<Option<Vec<_>>>()?.concat())
+        let read_row = |offset: usize| {
+            let row = self.class.get_row(indices.start + offset as u64);
+            self.source.read_rows(row..row + 1)
+        };
+        Some(self.source.read_parts(indices.clone().count(), &read_row)?.concat())
     }
 }

@@ -60,7 +60,7 @@ pub fn scan_windows(
     plan: &PollPlan,
     selectors: &SelectorShares,
     is_included: impl Fn(&PlannedFetch) -> bool,
-    source: &impl RowSource,
+    source: &(impl RowSource + Sync),
 ) -> Vec<Option<Vec<Fp>>> {
     let source = &PlannedRows { plan, source };
     let create_reply = |(fetch, selectors): (&PlannedFetch, &Vec<_>)| {

@@ -42,7 +42,7 @@ fn endorses_previous_round(copy_time: f64, removed_file: Option<&str>) -> bool {
     let (mut cluster, rounds) = (start_cluster(1, 10, 4), Arc::<Mutex<BTreeSet<Round>>>::default());
     *cluster.servers[0].interceptor.lock() = Some(Box::new(EndorsementRecorder(rounds.clone())));
     run_until_round_time(&mut cluster, copy_time);
-    let disk = cluster.simulation.get_disk(cluster.servers[0].host).copy_files();
+    let disk = cluster.simulation.get_disk(cluster.servers[0].host).copy_contents();
     removed_file.inspect(|name| disk.remove_file(name).unwrap());
     run_until_round_time(&mut cluster, 12.5);
     cluster.crash_servers(0..1);

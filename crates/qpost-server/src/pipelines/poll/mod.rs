@@ -15,6 +15,7 @@ mod paced_sender;
 mod pending_reply;
 mod replies;
 mod reply_window;
+mod row_cache;
 mod row_reader;
 mod scans;
 mod senders;
@@ -50,6 +51,7 @@ use self::lost_rows::RowAnnouncements;
 pub use self::mailbox::run_gateway;
 use self::pending_reply::{PlanSummary, RelayedFetch};
 use self::replies::{ReplyKind, ReplyMessage, WithheldShares, answer_requests};
+use self::row_cache::RowCache;
 use self::scans::Scan;
 use self::width::WholeRowBackoff;
 use crate::attempt::AttemptDriver;
@@ -73,6 +75,7 @@ pub struct Polls {
     context: Arc<Context>,
     epoch_keys: Arc<EpochKeys>,
     dropbox: Dropbox,
+    row_cache: Arc<RowCache>,
     /// The round in which this process has started.
     start_round: Round,
     /// The first round in whose polls it takes part. That is the previous one, unless its ledger is stale.
@@ -101,6 +104,7 @@ impl Polls {
             start_round,
             scan_capacity: Mutex::new(ScanCapacity::new(context.parameters.get_round_duration())),
             short_scans: watch::Sender::default(),
+            row_cache: Arc::default(),
             first_round: start_round.saturating_sub(is_fresh.into()),
             context,
             epoch_keys,

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::capacity::DealingMeasurement;
 use super::fetches::OpenedFetches;
 use super::paced_sender::{PacedSender, send_poll_shares};
+use super::row_cache::run_early_reads;
 use super::row_reader::open_row_reader;
 use super::senders::SenderRank;
 use super::{Polls, REPLY_ROUNDS};
@@ -63,7 +64,8 @@ pub fn record_answered_round(polls: &Polls, round: Round) {
 /// Scans the windows of `ids`, which are all in `tier`, and passes the shares to `sender`. Returns false if they expire first.
 async fn answer_slice(sender: &mut PacedSender<'_>, tier: u32, ids: &[SubmissionId]) -> bool {
     let PacedSender { polls, scan, end_time, .. } = *sender;
-    let (reader, read_duration) = open_row_reader(polls.dropbox.open_code(scan.plan.get_code()));
+    let (reader, read_duration) =
+        open_row_reader(&polls.dropbox, scan.plan.get_code(), (tier == 0).then(|| polls.row_cache.clone()));
     let (round, start, included) =
         (scan.opened.round, Instant::now(), ClientSet::from_iter(ids.iter().map(|id| id.client)));
     let (shared, scanned, environment) = (scan.clone(), included, &polls.context.environment);
@@ -233,5 +235,6 @@ pub async fn run_scans(polls: &Polls) -> Infallible {
         biased;
         never = run_short_scans(polls) => never,
         never = run_long_scans(polls) => never,
+        never = run_early_reads(polls) => never,
     }
 }
