@@ -37,13 +37,15 @@ impl Observer for EndorsementRecorder {
 }
 
 /// Returns whether server 0 endorses the polls of round 12, if it restarts just after their deadline with its disk of `copy_time`,
-/// less `removed_file`. Three others are down, so the attempt waits for it.
-fn endorses_previous_round(copy_time: f64, removed_file: Option<&str>) -> bool {
+/// with or without its records of endorsements. Three others are down, so the attempt waits for it.
+fn endorses_previous_round(copy_time: f64, has_records: bool) -> bool {
     let (mut cluster, rounds) = (start_cluster(1, 10, 4), Arc::<Mutex<BTreeSet<Round>>>::default());
     *cluster.servers[0].interceptor.lock() = Some(Box::new(EndorsementRecorder(rounds.clone())));
     run_until_round_time(&mut cluster, copy_time);
     let disk = cluster.simulation.get_disk(cluster.servers[0].host).copy_contents();
-    removed_file.inspect(|name| disk.remove_file(name).unwrap());
+    for name in ["poll-endorsement", "second-poll-endorsement"].into_iter().filter(|_| !has_records) {
+        disk.remove_file(name).unwrap();
+    }
     run_until_round_time(&mut cluster, 12.5);
     cluster.crash_servers(0..1);
     cluster.crash_servers(7..10);
@@ -55,7 +57,7 @@ fn endorses_previous_round(copy_time: f64, removed_file: Option<&str>) -> bool {
 
 #[test]
 fn server_skips_the_previous_round_if_its_record_of_endorsements_is_missing_or_its_ledger_is_stale() {
-    assert!(endorses_previous_round(12.5, None));
-    assert!(!endorses_previous_round(12.5, Some("poll-endorsement")));
-    assert!(!endorses_previous_round(5.45, None));
+    assert!(endorses_previous_round(12.5, true));
+    assert!(!endorses_previous_round(12.5, false));
+    assert!(!endorses_previous_round(5.45, true));
 }
