@@ -98,6 +98,8 @@ pub struct Session<C> {
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
+    /// The step of the wait that has yet to end, and its start.
+    pub(crate) pending_wait: Option<(Step, Instant)>,
     /// The end of the latest wait, or the start of the session. This server has computed since.
     pub(crate) computation_start: Instant,
     pub(crate) evidence: Evidence,
@@ -138,6 +140,7 @@ impl<C: Channel> Session<C> {
             min_live_count: 0,
             convicted: ServerSet::default(),
             trace: Vec::new(),
+            pending_wait: None,
             computation_start: Instant::now(),
             evidence: Evidence::default(),
             corrected_dealers: ServerSet::default(),
@@ -170,6 +173,11 @@ impl<C: Channel> Session<C> {
     /// Returns how long each step so far has waited, and for which servers.
     pub fn get_trace(&self) -> &[WaitRecord] {
         &self.trace
+    }
+
+    /// Returns the step and the start of a wait that [`Self::get_trace`] lacks, because it was cancelled.
+    pub fn get_pending_wait(&self) -> Option<(Step, Instant)> {
+        self.pending_wait
     }
 
     /// Returns the participants of which a message was dropped because too many of their bytes were unread.

@@ -132,6 +132,7 @@ impl<C: Channel> Session<C> {
         self.transfer_millis.fetch_add(counted_time.as_millis() as u64, Ordering::Relaxed);
         // The others have done the same work as this server, possibly on slower processors.
         let computation_lag = (self.computation_start.elapsed() / 2).min(timeouts.overdue);
+        self.pending_wait = Some((step, Instant::now()));
         Wait {
             step,
             start: Instant::now(),
@@ -233,7 +234,7 @@ impl<C: Channel> Session<C> {
 
     /// Adds `wait` to the trace.
     pub(crate) fn finish_wait(&mut self, wait: Wait, late_servers: ServerSet) {
-        self.computation_start = Instant::now();
+        (self.computation_start, self.pending_wait) = (Instant::now(), None);
         self.trace.push(WaitRecord {
             step: wait.step,
             duration: wait.start.elapsed(),

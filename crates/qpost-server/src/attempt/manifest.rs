@@ -131,6 +131,13 @@ impl Attempt<'_> {
         BTreeMap::from_iter(ranks.zip(members.cycle().skip(offset))).into_values().collect()
     }
 
+    /// Returns the server that leads if all awaited ones enter. Two leaders could otherwise each collect a quorum of reports.
+    pub(super) fn find_expected_leader(&self) -> Option<ServerId> {
+        let awaited = self.get_candidates().difference(&self.list_unawaited_servers());
+        let slow_servers = self.driver.inbox.state.lock().collect_links(&awaited).find_slow_servers();
+        self.rank_leaders().into_iter().filter(|&id| awaited.contains(id)).min_by_key(|&id| slow_servers.contains(id))
+    }
+
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
     /// results of an attempt that succeeds, and only a robust one lets them prove that.
     pub(super) fn expects_deviations(&self) -> bool {
@@ -156,7 +163,8 @@ impl Attempt<'_> {
         Report: Serialize + DeserializeOwned,
         Inputs: Serialize + DeserializeOwned,
     {
-        let (start, report) = (Instant::now(), self.own_report.get_or_init(|| encode(report)));
+        self.start_wait("manifest");
+        let report = self.own_report.get_or_init(|| encode(report));
         let (leader, manifest) = tokio::select! {
             biased;
             received = self.wait_for_manifest(report) => received?,
@@ -169,7 +177,11 @@ impl Attempt<'_> {
         let (members, participants) = (self.state.get_member_set(), &manifest.participants);
         let ready = self.find_ready_servers(&self.driver.inbox.state.lock());
         *self.driver.history.silent_servers.lock() = self.get_candidates().difference(&ready.union(participants));
-        self.record_wait("manifest", start.elapsed(), &self.get_candidates().difference(participants));
+        // Only the manifest of a shuffle includes servers that have yet to enter.
+        if self.driver.topic == Topic::Round {
+            self.driver.late_entries.lock().record_attempt(self.get_candidates().difference(&ready));
+        }
+        self.finish_wait(&self.get_candidates().difference(participants));
         if !participants.contains(self.context.id) {
             return Err(AttemptError::LeftOut(leader));
         }

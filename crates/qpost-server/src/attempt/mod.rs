@@ -78,6 +78,7 @@ pub struct AttemptDriver {
     has_failed_check: Mutex<bool>,
     /// The latest round in which an attempt with wide lanes failed.
     wide_failure_round: Mutex<Option<Round>>,
+    late_entries: Mutex<synchronization::LateEntries>,
     /// How often failures under overload have doubled the timeouts.
     doubling_count: Mutex<u32>,
     pause: Mutex<Option<overload::Pause>>,
@@ -106,6 +107,7 @@ impl AttemptDriver {
             failure_count: Mutex::default(),
             has_failed_check: Mutex::default(),
             wide_failure_round: Mutex::default(),
+            late_entries: Mutex::default(),
             doubling_count: Mutex::default(),
             pause: Mutex::default(),
             first_held_row: AtomicU64::default(),
@@ -163,12 +165,15 @@ pub struct Attempt<'a> {
     participants: OnceLock<ServerSet>,
     has_wide_lanes: Mutex<bool>,
     trace: Mutex<AttemptTrace>,
+    /// The step before the session that has yet to end, and its start.
+    pending_wait: Mutex<Option<(&'static str, Instant)>>,
 }
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         self.cancel_dealings();
         self.driver.inbox.set_active_attempt(None);
+        self.finish_wait(&ServerSet::default());
         let trace = self.trace.get_mut().clone();
         self.context.observer.observe_event(&ServerEvent::AttemptEnded(trace.clone()));
         self.driver.history.add_trace(trace);
@@ -200,6 +205,7 @@ impl<'a> Attempt<'a> {
             participants: OnceLock::new(),
             has_wide_lanes: Mutex::default(),
             trace: Mutex::new(trace),
+            pending_wait: Mutex::default(),
         }
     }
 
@@ -295,6 +301,17 @@ impl<'a> Attempt<'a> {
             select_frame_class(self.driver.topic, step, kind, payload),
             payload,
         );
+    }
+
+    /// Starts a step before the session. The trace gets its wait also if the attempt ends first.
+    fn start_wait(&self, step: &'static str) {
+        *self.pending_wait.lock() = Some((step, Instant::now()));
+    }
+
+    fn finish_wait(&self, late_servers: &ServerSet) {
+        if let Some((step, start)) = self.pending_wait.lock().take() {
+            self.record_wait(step, start.elapsed(), late_servers);
+        }
     }
 
     fn record_wait(&self, step: &str, duration: Duration, late_servers: &ServerSet) {

@@ -108,6 +108,9 @@ impl Drop for AttemptSession<'_> {
             tracing::warn!(round = attempt.id.round, ?senders, "dropped early messages above the computation's quota");
         }
         trace.iter().for_each(|wait| attempt.record_wait(wait.step.get_name(), wait.duration, &wait.late_servers));
+        if let Some((step, start)) = self.session.get_pending_wait() {
+            attempt.record_wait(step.get_name(), start.elapsed(), &Default::default());
+        }
         let round_duration = attempt.context.parameters.get_round_duration();
         // A suspended process has long waits too.
         let duration = attempt.get_transfer_time().min(trace.iter().map(|wait| wait.duration).sum());

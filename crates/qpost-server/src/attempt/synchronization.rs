@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use qpost_protocol::codec::encode;
 use qpost_protocol::schedule::SLOW_POLL_ABORT_TIME;
 use qpost_protocol::{ServerId, ServerSet};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::driver::wait_for_peer_attempt;
 use super::inbox::{AttemptId, InboxState, MessageKind};
@@ -53,7 +53,7 @@ impl Attempt<'_> {
         }
     }
 
-    /// Waits until `find_arrived` returns all servers that are neither silent nor `ignored`, or none has arrived for
+    /// Waits until `find_arrived` returns all servers that are awaited and not `ignored`, or none has arrived for
     /// the straggler timeout. It pulls their messages meanwhile. Returns the servers that are still missing.
     pub(super) async fn wait_for_stragglers(
         &self,
@@ -63,7 +63,7 @@ impl Attempt<'_> {
         let find_missing = |state: &InboxState| {
             self.get_candidates()
                 .difference(ignored)
-                .difference(&self.driver.history.silent_servers.lock())
+                .difference(&self.list_unawaited_servers())
                 .difference(&find_arrived(state))
         };
         let factor = if self.expects_deviations() { ROBUST_TIMEOUT_FACTOR } else { 1 };
@@ -154,7 +154,8 @@ impl Attempt<'_> {
 
     /// Waits until a quorum has entered the attempt.
     pub(super) async fn synchronize_servers(&self) -> Result<(), AttemptError> {
-        let (start, count_ready) = (Instant::now(), |state: &InboxState| self.find_ready_servers(state).len());
+        self.start_wait("ready");
+        let count_ready = |state: &InboxState| self.find_ready_servers(state).len();
         tokio::select! {
             biased;
             () = self.wait_for_value(|state| (count_ready(state) >= self.quorum).then_some(())) => {}
@@ -163,14 +164,45 @@ impl Attempt<'_> {
                 return Err(AttemptError::BelowQuorum { live_count, quorum: self.quorum });
             }
         }
-        // Only a round has inputs that are forwarded just before the entry.
-        let late_servers = match self.driver.topic {
-            Topic::Round => {
-                self.wait_for_stragglers(&ServerSet::default(), |state| self.find_ready_servers(state)).await
-            }
-            _ => ServerSet::default(),
-        };
-        self.record_wait("ready", start.elapsed(), &late_servers);
+        self.finish_wait(&ServerSet::default());
         Ok(())
+    }
+
+    /// Waits briefly for the entries that can change this server's report or its receiver: those of the expected leader, and of
+    /// the servers outside `get_final_senders`, whose batches of inputs precede their entries.
+    pub async fn wait_for_batches(&self, get_final_senders: impl Fn() -> ServerSet) {
+        self.start_wait("batches");
+        let leader = ServerSet::from_iter(self.find_expected_leader());
+        let find_arrived =
+            |state: &InboxState| self.find_ready_servers(state).union(&get_final_senders().difference(&leader));
+        let late_servers = self.wait_for_stragglers(&ServerSet::default(), find_arrived).await;
+        self.finish_wait(&late_servers);
+    }
+
+    /// Returns the servers for which no wait continues beyond its quorum.
+    pub(super) fn list_unawaited_servers(&self) -> ServerSet {
+        // A robust attempt may need every honest server.
+        let late_servers = if self.expects_deviations() {
+            ServerSet::default()
+        } else {
+            self.driver.late_entries.lock().twice.clone()
+        };
+        late_servers.union(&self.driver.history.silent_servers.lock())
+    }
+}
+
+/// The servers whose entry has followed the manifest of a shuffle.
+#[derive(Default)]
+pub(super) struct LateEntries {
+    /// Those of the latest attempt.
+    latest: ServerSet,
+    /// Those of the latest two. They stay participants, but no server waits for their entries or reports.
+    twice: ServerSet,
+}
+
+impl LateEntries {
+    pub fn record_attempt(&mut self, late_servers: ServerSet) {
+        self.twice = self.latest.intersection(&late_servers);
+        self.latest = late_servers;
     }
 }

@@ -14,6 +14,7 @@ mod committees;
 mod conversations;
 mod copied_clients;
 mod crafted_client;
+mod deferred_rounds;
 mod departures;
 mod discarded_joins;
 mod disk;
