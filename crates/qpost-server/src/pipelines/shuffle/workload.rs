@@ -20,9 +20,9 @@ use crate::transport::get_max_dealing_bytes;
 
 /// An attempt may take the round divided by this for its transfers.
 const TIME_BUDGET_DIVISOR: u32 = 2;
-/// It may also exceed the time of the smallest attempt by that time divided by this. Most bytes are then those of the
-/// mailboxes, which a further commit would send again.
-const MIN_SAVING_DIVISOR: u32 = 4;
+/// An attempt that defers rounds may take this many times the least time per cell. Each commit reshares the mailboxes, so
+/// small ones could fall further behind.
+const MAX_TIME_PER_CELL_FACTOR: f64 = 1.25;
 /// The clients with only deferred submissions may number the covered submissions divided by this. Servers count them as omitted.
 const UNCOVERED_CLIENT_DIVISOR: usize = 40;
 /// The most last rounds that a leader evaluates besides the attempt's own.
@@ -68,11 +68,16 @@ fn list_last_rounds(submissions: &Submissions, committed_round: Option<Round>, r
     earlier_rounds.take(MAX_EARLIER_CHOICES).chain([round]).collect()
 }
 
-/// Returns the last of `choices` whose time is within the budget. They are in ascending order of their rounds.
-fn select_within_budget<T>(choices: Vec<(T, Duration)>, round_duration: Duration) -> Option<T> {
-    let min_time = choices.iter().map(|&(_, time)| time).min()?;
-    let budget = (round_duration / TIME_BUDGET_DIVISOR).max(min_time.saturating_add(min_time / MIN_SAVING_DIVISOR));
-    choices.into_iter().rfind(|&(_, time)| time <= budget).map(|(choice, _)| choice)
+/// Returns the index of the best of `predictions`, which are cell counts in ascending order and their times. That is the last if
+/// it is within the budget. Otherwise it is one with a low time per cell: the largest within the budget, or else the smallest.
+fn select_prediction(predictions: &[(usize, Duration)], round_duration: Duration) -> usize {
+    let is_within_budget = |&index: &usize| predictions[index].1 <= round_duration / TIME_BUDGET_DIVISOR;
+    let get_cell_seconds = |index: usize| predictions[index].1.as_secs_f64() / predictions[index].0.max(1) as f64;
+    let min_cell_seconds = (0..predictions.len()).map(get_cell_seconds).fold(f64::INFINITY, f64::min);
+    let mut efficient =
+        (0..predictions.len()).filter(|&index| get_cell_seconds(index) <= MAX_TIME_PER_CELL_FACTOR * min_cell_seconds);
+    let last = predictions.len().checked_sub(1).filter(is_within_budget);
+    last.or_else(|| efficient.clone().rfind(is_within_budget)).or_else(|| efficient.next()).unwrap_or(0)
 }
 
 /// Wide lanes need no slow dealer, and in a robust attempt they deal whatever the lanes are.
@@ -119,12 +124,11 @@ impl Workload {
             let size = describe_size(state, roles.participants.len(), &covered, &preparations);
             let (product_lanes, time) = size.choose_product_lanes(usual_lanes, rates, max_dealing_bytes);
             tracing::debug!(last_round, size.cell_count, product_lanes, ?time, "predicted a shuffle's transfers");
-            (Self { last_round, product_lanes, preparations }, time)
+            (Self { last_round, product_lanes, preparations }, (size.cell_count, time))
         };
         let last_rounds = list_last_rounds(submissions, state.get_last_sealed_round(), attempt.id.round);
-        let choices = last_rounds.into_iter().map(evaluate_round).collect();
-        select_within_budget(choices, attempt.context.parameters.get_round_duration())
-            .expect("the attempt's own round is a choice")
+        let (mut choices, predictions): (Vec<_>, Vec<_>) = last_rounds.into_iter().map(evaluate_round).unzip();
+        choices.swap_remove(select_prediction(&predictions, attempt.context.parameters.get_round_duration()))
     }
 
     /// Refuses a last round that is committed or in the future, or that `submissions` exceed.
@@ -183,11 +187,12 @@ mod tests {
     }
 
     #[test]
-    fn attempt_covers_the_rounds_that_take_half_a_round_or_little_more_than_the_fewest() {
+    fn attempt_covers_the_rounds_that_take_half_a_round_unless_that_wastes_time_per_cell() {
         let select_index = |seconds: [u64; 3]| {
-            select_within_budget((0..).zip(seconds.map(Duration::from_secs)).collect(), Duration::from_secs(60))
+            let predictions = Vec::from_iter([100, 200, 300].into_iter().zip(seconds.map(Duration::from_secs)));
+            select_prediction(&predictions, Duration::from_secs(60))
         };
-        let indices = [[10, 20, 30], [15, 30, 45], [40, 80, 120], [40, 50, 60], [90, 95, 100]].map(select_index);
-        assert_eq!(indices, [2, 1, 0, 1, 2].map(Some));
+        let cases = [[1, 2, 30], [15, 30, 45], [40, 80, 120], [28, 38, 110], [90, 95, 100]];
+        assert_eq!(cases.map(select_index), [2, 1, 0, 1, 2]);
     }
 }
