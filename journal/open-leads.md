@@ -140,7 +140,6 @@ A model settled these.
 Models that tested or reviewed the last fixes had no time for these. They come from reading the code, unless a run is mentioned.
 
 - `inbox --follow -n` on a full disk can still skip a hidden message, and each start of a client widens the range of expired cells again.
-- After a confirmed wipe of a suspended client, the page still showed mail 5 s later (seen in a run).
 - A group's restored owner may erase texts by a lifetime of its backup, as in [L859](bugs/L859-ended-lifetime-of-a-backup.md).
 - Seeds 411516, 419831 and 421553 of the groups' model fail its assertion that a run sends something, and violate no invariant.
 - A refused restart that 2 of 11 servers had accepted paused the rounds for over 40 s (seen in a run).

@@ -61,6 +61,8 @@ test("a message goes from page to page by keyboard alone", async () => {
   await editor.keyboard.type("jose");
   await editor.getByText("1 contact and 0 messages found").waitFor();
   await editor.keyboard.press("Enter");
+  // The hint can be that of a prefix, and the focus then moves only once the last search has ended.
+  await editor.locator("#entries button:focus").waitFor();
   await editor.keyboard.press("Enter");
   await editor.locator("#text:focus").waitFor();
   await editor.keyboard.type("Can you reach the north bridge today?");
