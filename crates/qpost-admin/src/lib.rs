@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod allocator;
+mod bridge;
 mod error;
 mod files;
 pub mod localnet;
@@ -18,6 +19,7 @@ mod token;
 pub mod volunteer;
 
 pub use allocator::limit_allocator_arenas;
+pub use bridge::{Bridge, BridgeSettings};
 pub use error::AdminError;
 pub use files::{DirectoryLock, OutputFile, lock_directory, open_environment};
 pub use localnet::find_free_ports;

@@ -17,6 +17,7 @@ mod tests;
 use std::path::PathBuf;
 
 use qpost_protocol::query::AdmissionList;
+use qpost_protocol::rendezvous::replace_rendezvous_names;
 use qpost_runtime::Environment;
 
 pub use self::admissions::MembersFile;
@@ -85,6 +86,18 @@ impl Monitor {
             health.alerts.push(Alert { severity: Severity::Warning, condition: error.to_string(), action });
         }
         Ok(health)
+    }
+
+    /// Returns the addresses of the known epoch's key holders, of the members and of the rendezvous names.
+    pub(crate) fn list_addresses(&self) -> Vec<String> {
+        let epoch = self.credential.membership.get_epoch();
+        let holders = epoch.iter().flat_map(|epoch| &epoch.holders).map(|holder| &holder.endpoint);
+        let members =
+            self.admissions.servers.iter().filter(|server| server.is_member).flat_map(|server| &server.endpoint);
+        let bootstrap =
+            replace_rendezvous_names(&self.credential.bootstrap, epoch.and_then(|epoch| epoch.rendezvous.as_deref()));
+        let names = bootstrap.iter().filter(|endpoint| endpoint.is_rendezvous_name());
+        holders.chain(members).chain(names).map(|endpoint| endpoint.address.clone()).collect()
     }
 
     /// Returns the latest membership for the organizer, or `None` while its proof is incomplete.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod blocking;
+mod bridge;
 mod client;
 mod contacts;
 mod device;
@@ -74,6 +75,8 @@ enum Command {
     /// Set up and run a volunteer's server
     #[command(subcommand)]
     Server(server::ServerCommand),
+    /// Relay the connections of clients in browsers to the servers, behind an HTTPS proxy
+    Bridge(bridge::BridgeArgs),
     /// Create a network, and admit or revoke its servers and clients
     #[command(subcommand)]
     Network(network::NetworkCommand),
@@ -137,6 +140,7 @@ pub fn run_command(cli: Cli) -> Result<()> {
         Command::Web(args) => web::run_web(args),
         Command::Client(command) => client::run_client(command),
         Command::Server(command) => server::run_server(command),
+        Command::Bridge(args) => bridge::run_bridge(args),
         Command::Network(command) => network::run_network(command),
         Command::Plan(args) => plan::run_plan(args),
         Command::Localnet(command) => localnet::run_localnet(command),
