@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use zeroize::Zeroizing;
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
 use crate::command::{Command, Output, execute_command};
 use crate::error::{DaemonError, Result};
@@ -125,6 +126,7 @@ pub fn encode_body(request: &impl Serialize) -> io::Result<Zeroizing<Vec<u8>>> {
     Ok(serde_json::to_vec(request)?.into())
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// See [`Client::create_backup`].
     pub fn create_backup(&self) -> Result<Vec<u8>> {

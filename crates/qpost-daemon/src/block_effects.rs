@@ -7,6 +7,7 @@ use qpost_client::{Client, GroupCard, Membership};
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
 use crate::command::{Command, execute_command};
 use crate::error::Result;
@@ -51,6 +52,7 @@ pub fn create_router() -> Router<Client> {
     Router::new().route("/v1/contacts/{id}/block-effects", get(list_effects))
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// Returns the effect of blocking the contact `id` on each group that has it and the user.
     pub fn list_block_effects(&self, id: ClientId) -> Result<Vec<BlockEffect>> {

@@ -10,6 +10,7 @@ use qpost_client::{Client, CopyCancellation, Draft, ExpectedDraft, KeyApproval, 
 use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
 use crate::api::{MAX_BODY_BYTES, create_error_response};
 use crate::command::{Command, Output, execute_command};
@@ -243,6 +244,7 @@ async fn list_notices(State(client): State<Client>) -> Result<Output> {
     execute_command(&client, Command::ListNotices).await
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// See [`Client::cancel_unsent_messages`].
     pub fn cancel_unsent_messages(&self, peer: ClientId) -> Result<Vec<CopyCancellation>> {

@@ -13,10 +13,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use futures::FutureExt;
 use qpost_client::file_names::DOWNLOADED_FILES;
-use qpost_client::{
-    Client, ClientError, ErrorKind, IDENTITY_FILE, Identity, Passphrase, RoundsError, enable_mirrors, enable_reserve,
-    remove_empty_mirrors,
-};
+use qpost_client::{ClientError, ErrorKind, IDENTITY_FILE, Identity, Passphrase, RoundsError};
 use qpost_protocol::keys::Secret;
 use qpost_runtime::{Environment, has_file, platform};
 use tokio::net::TcpListener;
@@ -26,9 +23,10 @@ use crate::api::create_router;
 use crate::erasure::{DaemonControl, ExitRequest};
 use crate::error::{DaemonError, Result};
 use crate::guarded_disk::GuardedDisk;
-use crate::http::serve_connections;
 use crate::lease::{LeasedIdentity, RELEASE_TIMEOUT};
+use crate::listener::serve_connections;
 use crate::lock::DeviceLock;
+use crate::service::{apply_deadlines, open_client};
 use crate::start_requests::wait_for_stop_request;
 use crate::wipe::{DaemonDirectory, erase_directory};
 use crate::{
@@ -38,7 +36,6 @@ use crate::{
 
 /// The time that requests in progress get to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-const DEADLINE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a request to stop or wipe, the locked API stays for this long. A visible page then drops all that it has loaded.
 const PAGE_NOTICE_DELAY: Duration = Duration::from_millis(1500);
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -93,7 +90,7 @@ pub async fn run_daemon(
     let LeasedIdentity { identity, lease } =
         identity.map_or_else(|| LeasedIdentity::unlock(directory, Passphrase::refuse_request), Ok)?;
     identity.refuse_changed_file(&environment)?;
-    let lock = DeviceLock::new(directory, environment.clock.clone(), Identity::is_encrypted(&environment)?);
+    let lock = DeviceLock::new(Some(directory), environment.clock.clone(), Identity::is_encrypted(&environment)?);
     let _daemon_lock = acquire_daemon_lock(directory).await?;
     let daemon_directory = Arc::new(DaemonDirectory::open(directory)?);
     let disk = Arc::new(GuardedDisk { disk: environment.disk, directory: daemon_directory.clone() });
@@ -153,7 +150,9 @@ pub async fn run_daemon(
     tracing::info!(address = %endpoint.address, "serving the local API");
     lock.load_idle_seconds(&client).await?;
     let (exit_sender, mut exit_request) = watch::channel(None);
-    let control = DaemonControl { directory: daemon_directory, exit_request: exit_sender };
+    let wiped_directory = daemon_directory.clone();
+    let overwrite_keys = Arc::new(move || Ok(wiped_directory.overwrite_keys()?));
+    let control = DaemonControl { overwrite_keys, exit_request: exit_sender };
     let router = create_router(client.clone(), endpoint.clone(), lock.clone(), control.clone());
     let (stop_sender, server_thread) = spawn_api_server(thread::Builder::new(), listener, router).await?;
 
@@ -192,7 +191,7 @@ pub async fn run_daemon(
     }
     // Closing the store writes to it. An error of the rounds can come from the erased keys.
     drop(client);
-    let report = match control.directory.verify_path() {
+    let report = match daemon_directory.verify_path() {
         Err(_) if request == Some(ExitRequest::WipeByCommand) => return Ok(()),
         result => erase_directory(result?, Instant::now() + RELEASE_TIMEOUT),
     };
@@ -209,30 +208,6 @@ async fn acquire_daemon_lock(directory: &Path) -> Result<File> {
         tokio::time::sleep(LOCK_RETRY_DELAY).await;
     }
     Err(ClientError::Rounds(RoundsError::AlreadyRunning).into())
-}
-
-fn open_client(environment: Environment, identity: Arc<Identity>) -> Result<Client, ClientError> {
-    let disk = environment.disk.clone();
-    let result = enable_mirrors(&*disk).and_then(|()| enable_reserve(&*disk)).map_err(ClientError::from);
-    result
-        .and_then(|()| Client::open_unlocked(environment, identity, Arc::new(())))
-        .inspect_err(|_| _ = remove_empty_mirrors(&*disk))
-}
-
-/// Locks the client after its idle time, and erases the messages whose timer has ended. It never returns.
-async fn apply_deadlines(client: &Client, lock: &Arc<DeviceLock>) -> Result<()> {
-    let mut has_failed = false;
-    loop {
-        // A lock writes to the disk, which must not delay the rounds.
-        let lock = lock.clone();
-        client.get_environment().run_blocking(move || lock.get_status()).await;
-        let result = client.erase_expired_messages().await;
-        if let (Err(error), false) = (&result, has_failed) {
-            tracing::warn!("cannot erase the messages that have expired yet: {error}");
-        }
-        has_failed = result.is_err();
-        tokio::time::sleep(DEADLINE_INTERVAL).await;
-    }
 }
 
 /// Returns `None` if `shutdown` completes between two attempts.

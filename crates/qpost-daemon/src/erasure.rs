@@ -10,14 +10,15 @@ use qpost_protocol::ClientId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
+#[cfg(not(target_family = "wasm"))]
 use crate::access::{Method, parse_json};
 use crate::backups::encode_body;
 use crate::command::{Command, Output, SendResponse, execute_command};
 use crate::error::Result;
 use crate::files::format_route;
 use crate::lock::DeviceLock;
-use crate::wipe::DaemonDirectory;
 
 /// What a request has asked the daemon to do. A wipe replaces a stop.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +32,8 @@ pub enum ExitRequest {
 /// Lets a route end its daemon.
 #[derive(Clone)]
 pub struct DaemonControl {
-    pub directory: Arc<DaemonDirectory>,
+    /// Makes the client unusable at once. The other files are erased after its store is closed.
+    pub overwrite_keys: Arc<dyn Fn() -> Result<()> + Send + Sync>,
     pub exit_request: watch::Sender<Option<ExitRequest>>,
 }
 
@@ -119,9 +121,10 @@ async fn wipe_daemon(
     Query(WipeQuery { by_command }): Query<WipeQuery>,
 ) -> Result<Json<()>> {
     request_exit(&control, &lock, if by_command { ExitRequest::WipeByCommand } else { ExitRequest::Wipe });
-    Ok(Json(control.directory.overwrite_keys()?))
+    Ok(Json((control.overwrite_keys)()?))
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// See [`Client::delete_message`].
     pub fn delete_message(&self, reference: MessageReference) -> Result<Deletion> {

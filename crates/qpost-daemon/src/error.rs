@@ -4,8 +4,8 @@ use std::io;
 
 use qpost_client::{ClientError, ErrorKind, KeystoreError};
 
-use crate::STORE_LOCK_FILE;
-use crate::access::ACCESS_TIMEOUT;
+#[cfg(not(target_family = "wasm"))]
+use crate::{STORE_LOCK_FILE, access::ACCESS_TIMEOUT};
 
 /// The reason that the daemon or a command fails.
 #[derive(Debug, thiserror::Error)]
@@ -25,12 +25,14 @@ pub enum DaemonError {
     #[error("the client is not running; start it with `qpost client run`")]
     NotRunning,
     /// Another process has locked the store, and serves no API.
+    #[cfg(not(target_family = "wasm"))]
     #[error("another process holds {STORE_LOCK_FILE}, and has not answered within {ACCESS_TIMEOUT:?}")]
     LockTimeout,
     /// A request that changes the store got no response.
     #[error(
         "the daemon did not answer ({0}), so the outcome is unknown; `qpost outbox` shows whether a message was queued"
     )]
+    #[cfg(not(target_family = "wasm"))]
     UnknownOutcome(Box<ureq::Error>),
     /// The field of a request with this name is not Base64.
     #[error("{0} is not valid Base64: {1}")]

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use zeroize::Zeroizing;
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
 use crate::command::{Command, Output, SendResponse, execute_command};
 use crate::error::{DaemonError, Result};
@@ -190,6 +191,7 @@ pub fn format_route(reference: MessageReference) -> String {
     }
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// See [`Client::queue_file`]. `file` is a result of [`prepare_file`].
     pub fn queue_file(

@@ -13,6 +13,7 @@ use qpost_protocol::ClientId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+#[cfg(not(target_family = "wasm"))]
 use crate::LocalClient;
 use crate::command::{Command, Output, SendResponse, encode_json, execute_command};
 use crate::error::Result;
@@ -156,6 +157,7 @@ async fn forward_message(
     GroupCommand::ForwardMessage(index, request).execute_on(&client).await
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     fn post_json<T: DeserializeOwned>(&self, route: &str, body: &impl Serialize, command: Command) -> Result<T> {
         self.call(route, Some(&serde_json::to_vec(body).map_err(io::Error::from)?), command)

@@ -1,118 +1,78 @@
 #![doc = include_str!("../README.md")]
+// WebAssembly has only the routes and `EmbeddedClient`. The files of the routes also have the methods of `LocalClient`.
+#![cfg_attr(target_family = "wasm", allow(dead_code, unused_imports))]
 
+#[cfg(not(target_family = "wasm"))]
 mod access;
 mod api;
 mod backups;
 mod block_effects;
+#[cfg(not(target_family = "wasm"))]
+mod client_directory;
 mod command;
 mod conversations;
+#[cfg(not(target_family = "wasm"))]
 mod daemon;
+mod embedded;
 mod erasure;
 mod error;
 mod files;
 mod groups;
 mod guard;
+#[cfg(not(target_family = "wasm"))]
 mod guarded_disk;
 mod http;
+#[cfg(not(target_family = "wasm"))]
 mod lease;
+#[cfg(not(target_family = "wasm"))]
+mod listener;
 mod lock;
 mod page;
 mod page_session;
+mod service;
+#[cfg(not(target_family = "wasm"))]
 mod setup;
+#[cfg(not(target_family = "wasm"))]
 mod start_requests;
 #[cfg(test)]
 mod tests;
+#[cfg(not(target_family = "wasm"))]
 mod upgrade;
+#[cfg(not(target_family = "wasm"))]
 mod wipe;
+#[cfg(not(target_family = "wasm"))]
 mod write_timeout;
 
-use std::fs::{File, TryLockError};
-use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
 
+#[cfg(not(target_family = "wasm"))]
 pub use access::LocalClient;
 pub use block_effects::BlockEffect;
+#[cfg(not(target_family = "wasm"))]
+pub use client_directory::open_environment;
+#[cfg(not(target_family = "wasm"))]
+use client_directory::*;
+#[cfg(not(target_family = "wasm"))]
 pub use daemon::{DaemonOptions, parse_proxy_address, record_pending_proxy, run_daemon};
+pub use embedded::{EmbeddedApi, EmbeddedClient, Exit};
 pub use error::DaemonError;
-use error::Result;
 pub use files::{PreparedFile, prepare_file};
 pub use groups::GroupAction;
-pub use http::serve_connections;
+#[cfg(not(target_family = "wasm"))]
 pub use lease::{KeyLease, LeasedIdentity, protect_memory};
+#[cfg(not(target_family = "wasm"))]
+pub use listener::serve_connections;
 pub use lock::{LOCKED_STATUS, LockStatus};
-use qpost_client::{IDENTITY_FILE, Identity, KeystoreError, Passphrase, change_linked_passphrase, change_passphrase};
 pub use qpost_photo::MAX_INPUT_BYTES as MAX_PHOTO_BYTES;
-use qpost_runtime::{Environment, platform};
 use serde::{Deserialize, Serialize};
+#[cfg(not(target_family = "wasm"))]
 pub use setup::{InvitationParser, run_with_setup_page};
+#[cfg(not(target_family = "wasm"))]
 pub use wipe::{WipeReport, check_wipe_target, wipe_client};
 
-const DAEMON_LOCK_FILE: &str = "daemon.lock";
-const STORE_LOCK_FILE: &str = "store.lock";
-const API_FILE: &str = "api.json";
-
-/// The content of [`API_FILE`].
+/// Where the API listens, and its token. A daemon writes it to `api.json`.
 #[derive(Clone, Serialize, Deserialize)]
 struct ApiEndpoint {
     address: SocketAddr,
     token: String,
-}
-
-/// Returns the environment of an existing client, without creating `directory`.
-pub fn open_environment(directory: &Path) -> Result<Environment> {
-    let path = directory.join(IDENTITY_FILE);
-    if !path.try_exists().map_err(|error| add_path(error, &path))? {
-        return Err(KeystoreError::NotInitialized.into());
-    }
-    Ok(qpost_runtime::open_directory_environment(directory)?)
-}
-
-/// Returns the environment in which the identity of the client in `directory` is replaced. It follows a symbolic link,
-/// so that the keys stay on the drive that the user chose.
-fn open_identity_environment(directory: &Path) -> Result<Environment> {
-    let path = directory.join(IDENTITY_FILE);
-    let target_path = path.canonicalize().map_err(|error| add_path(error, &path))?;
-    match target_path.parent() {
-        Some(parent) if target_path.ends_with(IDENTITY_FILE) => open_environment(parent),
-        _ => Err(add_path(io::Error::other(format!("the link's target must be named {IDENTITY_FILE}")), &path).into()),
-    }
-}
-
-fn has_linked_identity(directory: &Path) -> io::Result<bool> {
-    let path = directory.join(IDENTITY_FILE);
-    Ok(platform::count_links(&path).map_err(|error| add_path(error, &path))? > 1)
-}
-
-/// Calls [`change_passphrase`] for the client in `directory`. Returns whether the identity file had other hard
-/// links, which keep the old content.
-fn change_directory_passphrase(directory: &Path, identity: &Identity, passphrase: Option<&Passphrase>) -> Result<bool> {
-    let (environment, has_other_links) = (open_identity_environment(directory)?, has_linked_identity(directory)?);
-    let replace_identity = if has_other_links { change_linked_passphrase } else { change_passphrase };
-    replace_identity(&environment, identity, passphrase)?;
-    Ok(has_other_links)
-}
-
-/// Opens or creates a file that only its owner can read.
-fn open_private_file(path: &Path) -> io::Result<File> {
-    platform::create_private_options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(path)
-        .map_err(|error| add_path(error, path))
-}
-
-fn add_path(error: io::Error, path: &Path) -> io::Error {
-    io::Error::new(error.kind(), format!("cannot access {}: {error}", path.display()))
-}
-
-/// Returns whether a `try_lock` call acquired the lock.
-fn is_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
-    match result {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
 }

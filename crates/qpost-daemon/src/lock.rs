@@ -22,8 +22,11 @@ use zeroize::Zeroizing;
 use crate::backups::PassphraseLimiter;
 use crate::command::{Command, execute_command};
 use crate::error::{DaemonError, Result};
+#[cfg(not(target_family = "wasm"))]
 use crate::lease::{protect_memory, revoke_leases};
+#[cfg(not(target_family = "wasm"))]
 use crate::start_requests::StartRequest;
+#[cfg(not(target_family = "wasm"))]
 use crate::{LocalClient, open_environment};
 
 /// A request in which this header is 1 follows an action of the user, and restarts the idle time. No other does, so that neither polling
@@ -55,17 +58,18 @@ struct LockState {
 
 /// The lock of one daemon.
 pub struct DeviceLock {
-    directory: PathBuf,
+    /// Where other processes lease the keys. A browser has no such process.
+    directory: Option<PathBuf>,
     clock: Clock,
     state: Mutex<LockState>,
 }
 
 impl DeviceLock {
     /// Returns the open lock of a client whose user has just supplied any passphrase.
-    pub fn new(directory: &Path, clock: Clock, has_passphrase: bool) -> Arc<Self> {
+    pub fn new(directory: Option<&Path>, clock: Clock, has_passphrase: bool) -> Arc<Self> {
         let status = LockStatus { is_locked: false, has_passphrase, idle_seconds: None };
         let lock = Self {
-            directory: directory.to_owned(),
+            directory: directory.map(Path::to_owned),
             state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()), lock_count: 0 }
                 .into(),
             clock,
@@ -81,6 +85,11 @@ impl DeviceLock {
         Ok(())
     }
 
+    fn revoke_leases(&self) {
+        #[cfg(not(target_family = "wasm"))]
+        self.directory.as_deref().map(revoke_leases);
+    }
+
     /// Applies `function` after locking if the idle time has ended.
     fn update_state<T>(&self, function: impl FnOnce(&mut LockState) -> T) -> T {
         let mut state = self.state.lock();
@@ -93,7 +102,7 @@ impl DeviceLock {
         let output = function(&mut state);
         drop(state);
         if starts_lock {
-            revoke_leases(&self.directory);
+            self.revoke_leases();
         }
         output
     }
@@ -114,6 +123,7 @@ impl DeviceLock {
 
     pub fn set_has_passphrase(&self, has_passphrase: bool) {
         if has_passphrase {
+            #[cfg(not(target_family = "wasm"))]
             protect_memory();
         }
         self.record_activity(|status| status.has_passphrase = has_passphrase);
@@ -125,7 +135,7 @@ impl DeviceLock {
             (state.status.is_locked, state.lock_count) = (true, state.lock_count + 1);
             state.status
         });
-        revoke_leases(&self.directory);
+        self.revoke_leases();
         status
     }
 
@@ -216,6 +226,7 @@ async fn set_idle_seconds(
     Ok(Json(()))
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl LocalClient {
     /// Returns the state of the running daemon's lock.
     pub fn get_lock_status(&self) -> Result<LockStatus> {
@@ -258,7 +269,7 @@ mod tests {
         let (clock, status) =
             (Clock::from_system(), LockStatus { is_locked: false, has_passphrase, idle_seconds: Some(600) });
         DeviceLock {
-            directory: PathBuf::new(),
+            directory: None,
             state: LockState { status, activity_times: (Instant::now(), clock.get_unix_millis()), lock_count: 0 }
                 .into(),
             clock,

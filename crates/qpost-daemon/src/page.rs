@@ -43,6 +43,7 @@ pub const ASSETS: &[(&str, &str, &str)] = &[
     include_asset!("status.js", JAVASCRIPT),
     include_asset!("thread.js", JAVASCRIPT),
     include_asset!("timers.js", JAVASCRIPT),
+    include_asset!("transport.js", JAVASCRIPT),
 ];
 
 pub fn create_router() -> Router {

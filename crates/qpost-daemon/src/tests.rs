@@ -2,20 +2,27 @@ mod device;
 mod malformed;
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use qpost_client::{ClientError, DIRECTORY_FILE, RoundsError, add_bootstrap_server, encode_directory, init_client};
+use qpost_client::{
+    ClientError, DIRECTORY_FILE, IDENTITY_FILE, KeystoreError, RoundsError, add_bootstrap_server, encode_directory,
+    init_client,
+};
 use qpost_fixtures::create_invitation;
 use qpost_protocol::ClientId;
 use qpost_protocol::admission::{ClientAdmission, Endpoint};
 use qpost_protocol::keys::ExchangeKey;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
+use qpost_runtime::Environment;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
 use super::*;
+use crate::error::Result;
 
 /// Initializes client `index`, named `client{index}`.
 pub fn create_client(environment: &Environment, index: u32) -> ClientAdmission {

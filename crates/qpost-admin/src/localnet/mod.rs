@@ -1,6 +1,7 @@
 //! A network of detached `qpost server run` and `qpost client run` processes on loopback.
 
 mod demo;
+mod page;
 mod ports;
 mod process;
 mod settings;
@@ -14,6 +15,8 @@ use qpost_protocol::Round;
 use serde::Serialize;
 
 pub use self::demo::run_demo;
+use self::page::PageSettings;
+pub use self::page::check_page_directory;
 pub use self::ports::find_free_ports;
 pub use self::process::StopMode;
 use self::process::{Daemon, stop_daemons};
@@ -33,6 +36,10 @@ pub enum Node {
     Server(usize),
     /// The client with this index.
     Client(usize),
+    /// The bridge of a network with a page.
+    Bridge,
+    /// The server of the page's files.
+    Page,
 }
 
 /// The state of one process.
@@ -63,6 +70,9 @@ pub struct LocalnetStatus {
     pub servers: Vec<NodeStatus>,
     /// The clients, in order of index.
     pub clients: Vec<NodeStatus>,
+    /// The bridge and the server of the files, if the network has a page.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub page_processes: Vec<NodeStatus>,
 }
 
 /// The directory of a local network.
@@ -70,6 +80,7 @@ pub struct Localnet {
     root: PathBuf,
     layout: NetworkLayout,
     settings: Settings,
+    page: Option<PageSettings>,
 }
 
 impl Localnet {
@@ -80,7 +91,7 @@ impl Localnet {
         })?;
         // Processes are recognized by their arguments, so the path must have one spelling.
         let root = root.canonicalize().with_path("open", root)?;
-        Ok(Self { layout: NetworkLayout::new(&root), root, settings })
+        Ok(Self { layout: NetworkLayout::new(&root), page: PageSettings::read_file(&root)?, root, settings })
     }
 
     /// Opens the network in `root` and checks it against `options`, or creates it if `root` is absent
@@ -131,11 +142,12 @@ impl Localnet {
         (0..count).find(|&index| format_client_name(index) == name).map(Node::Client).ok_or_else(create_error)
     }
 
-    /// Returns all servers, then all clients.
+    /// Returns all servers, then all clients, and then the processes of the page.
     pub fn list_nodes(&self) -> Vec<Node> {
         (0..self.settings.server_count)
             .map(Node::Server)
             .chain((0..self.settings.client_count).map(Node::Client))
+            .chain(self.page.iter().flat_map(|_| [Node::Bridge, Node::Page]))
             .collect()
     }
 
@@ -161,6 +173,10 @@ impl Localnet {
             clients: (0..client_count)
                 .map(|index| get_node_status(Node::Client(index), format_client_name(index)))
                 .collect(),
+            page_processes: (self.page.iter())
+                .flat_map(|_| [(Node::Bridge, "bridge"), (Node::Page, "page")])
+                .map(|(node, name)| get_node_status(node, name.to_owned()))
+                .collect(),
         }
     }
 
@@ -177,6 +193,8 @@ impl Localnet {
         let (role, label, directory) = match node {
             Node::Server(index) => ("server", format!("server {index}"), self.layout.get_server_directory(index)),
             Node::Client(index) => ("client", format_client_name(index), self.layout.get_client_directory(index)),
+            Node::Bridge => return self.get_bridge_daemon(),
+            Node::Page => return self.get_page_daemon(),
         };
         let mut arguments: Vec<OsString> = vec![role.into(), "run".into(), "--dir".into(), directory.clone().into()];
         if let Node::Server(index) = node {

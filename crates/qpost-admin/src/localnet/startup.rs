@@ -52,6 +52,7 @@ impl Localnet {
             }
             startup.wait_for_retry(|| self.describe_missing_commit()).await?;
         }
+        startup.wait_for_page().await?;
         startup.wait_for_clients(|readiness| readiness.is_running && readiness.epoch.is_some()).await?;
         startup.children.clear();
         Ok(())
@@ -63,6 +64,7 @@ impl Localnet {
         self.stop_nodes(&[node], StopMode::Graceful)?;
         let mut startup = Startup::spawn_nodes(self, program, &[node])?;
         startup.wait_for_servers().await?;
+        startup.wait_for_page().await?;
         startup.wait_for_clients(|readiness| readiness.is_running).await?;
         startup.children.clear();
         Ok(())
@@ -109,6 +111,17 @@ impl<'a> Startup<'a> {
             let daemon = self.localnet.get_daemon(node);
             while StatusFile::read_file(&daemon.directory).is_none_or(|file| file.pid != pid) {
                 self.wait_for_retry(|| format!("{} has not reported a status", daemon.label)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for_page(&mut self) -> Result<(), AdminError> {
+        let localnet = self.localnet;
+        let find_port = |&(node, _): &(Node, Child)| Some((node, localnet.page.as_ref()?.find_port(node)?));
+        for (node, port) in Vec::from_iter(self.children.iter().filter_map(find_port)) {
+            while tokio::net::TcpStream::connect((std::net::Ipv4Addr::LOCALHOST, port)).await.is_err() {
+                self.wait_for_retry(|| format!("{} does not listen", localnet.get_daemon(node).label)).await?;
             }
         }
         Ok(())

@@ -375,7 +375,7 @@ function listenToButton(id, action) {
 /** Exchanges the code in the URL for the token. */
 async function startSession() {
   const code = location.hash.slice(1);
-  history.replaceState(null, "", "/");
+  history.replaceState(null, "", location.pathname);
   const exitNotice = findExitNotice(false);
   let reason = exitNotice ?? "This page needs a link from the client on this device.";
   // A reload then leaves no sign of a wipe.

@@ -1,5 +1,7 @@
 // The tab's credentials, and the requests that use them. Session storage belongs to one tab and one port.
 
+import { fetchFromClient } from "./transport.js";
+
 /** The token is valid until the daemon stops. */
 const TOKEN_KEY = "token";
 /** The session gives the token of a restarted daemon. Its key is never sent. */
@@ -60,8 +62,7 @@ async function fetchJson(method, route, body, headers = {}) {
     body: JSON.stringify(body, repairText),
   };
   try {
-    // Under the page's no-referrer policy, a browser may send `Origin: null`, which the daemon refuses.
-    const response = await fetch(`/v1/${route}`, { ...options, referrerPolicy: "same-origin" });
+    const response = await fetchFromClient(`/v1/${route}`, options);
     if (response.ok && response.headers.get("Content-Type") === "application/octet-stream") {
       return new Uint8Array(await response.arrayBuffer());
     }

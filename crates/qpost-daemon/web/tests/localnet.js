@@ -11,7 +11,8 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const WORKSPACE = fileURLToPath(new URL("../../../..", import.meta.url));
-const PROGRAM = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target", "debug/qpost");
+export const TARGET_DIRECTORY = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target");
+const PROGRAM = join(TARGET_DIRECTORY, "debug/qpost");
 const PASSPHRASE = "the passphrase of each invited client";
 const ENVIRONMENT = { ...process.env, QPOST_PASSPHRASE: PASSPHRASE, QPOST_NEW_PASSPHRASE: PASSPHRASE };
 
@@ -90,11 +91,21 @@ export function createFixture(name, variables) {
   return promisify(execFile)("cargo", ["test", "--workspace", "--tests", name, "--", "--ignored"], options);
 }
 
-/** Starts the browser that CHROMIUM names, or else the `chromium` on the PATH. */
-export function launchBrowser() {
+/** Selects the browser that CHROMIUM names, or else the `chromium` on the PATH. */
+function createLaunchOptions() {
   const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
   const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
   if (!executablePath) throw new Error("chromium is not on the PATH: install it, or set CHROMIUM to a browser's path");
   const flags = "gpu quic background-networking component-update sync".split(" ").map((name) => `--disable-${name}`);
-  return chromium.launch({ executablePath, args: [...flags, "--no-first-run"] });
+  return { executablePath, args: [...flags, "--no-first-run"] };
 }
+
+export const launchBrowser = () => chromium.launch(createLaunchOptions());
+
+/**
+ * Starts a browser whose storage is in `directory`.
+ * @param {string} directory
+ * @param {{width: number, height: number}} viewport
+ */
+export const launchProfile = (directory, viewport) =>
+  chromium.launchPersistentContext(directory, { ...createLaunchOptions(), viewport, locale: "en-GB" });

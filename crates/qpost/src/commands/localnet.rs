@@ -31,6 +31,9 @@ pub enum LocalnetCommand {
     Restart(NodeArgs),
     /// Stop one process
     Stop(NodeArgs),
+    /// Serve the files of --page; `up` starts this
+    #[command(hide = true)]
+    ServePage(DirectoryArgs),
 }
 
 #[derive(Args)]
@@ -56,6 +59,9 @@ pub struct UpArgs {
     /// The port of server 0; the others use the following ports [default: a free range]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
+    /// Also run a bridge, and serve the client for browsers that `crates/qpost-browser/build` has written there
+    #[arg(long, value_name = "DIRECTORY")]
+    page: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -69,6 +75,9 @@ pub struct NodeArgs {
     /// The name of a client, such as client0
     #[arg(long, value_name = "NAME", group = "node")]
     client: Option<String>,
+    /// The bridge of --page
+    #[arg(long, group = "node")]
+    bridge: bool,
 }
 
 impl NodeArgs {
@@ -76,6 +85,7 @@ impl NodeArgs {
         let localnet = Localnet::open(&self.directory.dir)?;
         let node = match self.server {
             Some(index) => localnet.find_server(index)?,
+            None if self.bridge => localnet.find_bridge()?,
             None => localnet.find_client(self.client.as_deref().unwrap_or_default())?,
         };
         Ok((localnet, node))
@@ -96,6 +106,7 @@ pub fn run_localnet(command: LocalnetCommand) -> Result<()> {
             let status = Localnet::open(&directory.dir)?.get_status();
             if json { print_json(&status) } else { print_status(&status) }
         }
+        LocalnetCommand::ServePage(DirectoryArgs { dir }) => run_interruptibly(Localnet::open(&dir)?.serve_page()),
         LocalnetCommand::Restart(args) => {
             let (localnet, node) = args.open_node()?;
             run_interruptibly(localnet.restart_node(&current_exe()?, node))?;
@@ -127,15 +138,20 @@ fn run_up(args: UpArgs) -> Result<()> {
         round_duration: args.round_seconds,
         base_port: args.base_port,
     };
+    let page_directory = args.page.as_deref().map(localnet::check_page_directory).transpose()?;
     let (program, spinner) = (current_exe()?, start_spinner("Generating keys"));
-    let status = run_interruptibly(async {
-        let localnet = Localnet::open_or_create(&args.directory.dir, &options)?;
+    let (status, page) = run_interruptibly(async {
+        let mut localnet = Localnet::open_or_create(&args.directory.dir, &options)?;
+        page_directory.map_or(Ok(()), |directory| localnet.add_page(&directory))?;
         spinner.set_message("Waiting for a round to commit");
         localnet.start_network(&program).await?;
-        Ok(localnet.get_status())
+        Ok((localnet.get_status(), localnet.find_page()))
     })?;
     drop(spinner);
     print_summary(&status)?;
+    if let Some((url, invitation_path)) = page {
+        print_line(format!("Open {url}, and paste the invitation from {}.", invitation_path.display()))?;
+    }
     if let [sender, recipient, ..] = &status.clients[..] {
         print_line(format!("Try: qpost send --dir {} {} hello", sender.directory.display(), recipient.name))?;
         print_line(format!("     qpost inbox --dir {} --wait-count 1", recipient.directory.display()))?;
@@ -154,7 +170,8 @@ fn print_summary(status: &LocalnetStatus) -> Result<()> {
 fn print_status(status: &LocalnetStatus) -> Result<()> {
     print_summary(status)?;
     let servers = status.servers.iter().map(|node| (format!("server {}", node.name), node.pid));
-    let mut rows = servers.chain(status.clients.iter().map(|node| (node.name.clone(), node.pid)));
+    let mut rows =
+        servers.chain(status.clients.iter().chain(&status.page_processes).map(|node| (node.name.clone(), node.pid)));
     rows.try_for_each(|(label, pid)| {
         print_line(format!("  {label:12}{}", pid.map_or("stopped".into(), |pid| format!("pid {pid}"))))
     })
