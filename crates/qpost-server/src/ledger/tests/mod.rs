@@ -13,6 +13,7 @@ mod grants;
 mod holders;
 mod incarnations;
 mod joins;
+mod mailboxes;
 mod orders;
 mod outages;
 pub mod partitions;
@@ -268,6 +269,7 @@ impl LedgerState {
             has_spare_servers: false,
             result,
             cell_ids: Vec::new(),
+            mailbox_set: None,
             partition_turn: None,
         };
         Block { round: round + 1, action: Some(action), transactions: Vec::new() }

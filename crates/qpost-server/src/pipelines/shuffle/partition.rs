@@ -64,7 +64,12 @@ impl PartitionPlan {
             (true, false) => ResharePolicy::IfLayoutDiffers,
             (true, true) => ResharePolicy::Always,
         };
-        let sums = partition.map(|Partition { layout, .. }| PreviousMailboxes { layout, holders, shares });
+        let sums = partition.map(|Partition { layout, mailbox_set, .. }| PreviousMailboxes {
+            layout,
+            clients: state.list_mailbox_clients(mailbox_set),
+            holders,
+            shares,
+        });
         PreviousPartition { sums, reshare_policy }
     }
 
