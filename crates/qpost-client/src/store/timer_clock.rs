@@ -19,8 +19,8 @@ pub(super) struct TimerClock {
     boot_time: Option<(u128, u64)>,
     /// It equals the corrected time unless the device's clock has been set.
     pub timer_millis: u64,
-    /// The `timer_millis` of the latest synchronization, or of the first uncorrected step back between two boots since. A timer that
-    /// started later may have a wrong start.
+    /// The `timer_millis` of the latest synchronization, or since then of the end of a pause, or of the first uncorrected step back
+    /// between two boots. A timer that started later may have a wrong start.
     unverified_millis: u64,
     /// Whether the device's clock is known to have stepped since the latest synchronization.
     has_stepped: bool,
@@ -68,18 +68,15 @@ impl TimerClock {
             let (clock, shift) = Self { boot_time, ..self }.follow_local_clock(local_unix_millis);
             return (Self { steady_millis: clock.timer_millis, ..clock }, shift);
         };
-        let has_stepped =
-            self.has_stepped || local_unix_millis.abs_diff(self.local_unix_millis + elapsed_millis) >= MIN_ERROR_MILLIS;
-        (
-            Self {
-                local_unix_millis,
-                boot_time,
-                timer_millis: self.timer_millis + elapsed_millis,
-                has_stepped,
-                ..self
-            },
-            None,
-        )
+        let (expected_millis, timer_millis) =
+            (self.local_unix_millis + elapsed_millis, self.timer_millis + elapsed_millis);
+        let has_stepped = self.has_stepped || local_unix_millis.abs_diff(expected_millis) >= MIN_ERROR_MILLIS;
+        // After a synchronization in this boot only a pause causes a lag, and the first step forward is the end of that pause.
+        let is_pause_end = self.unverified_millis > self.steady_millis
+            && !self.has_stepped
+            && local_unix_millis >= expected_millis + MIN_ERROR_MILLIS;
+        let unverified_millis = if is_pause_end { timer_millis } else { self.unverified_millis };
+        (Self { local_unix_millis, boot_time, timer_millis, unverified_millis, has_stepped, ..self }, None)
     }
 
     /// Like [`Self::advance_to`], for a change of the device's clock between two boots.

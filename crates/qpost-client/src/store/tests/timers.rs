@@ -203,6 +203,19 @@ fn pause_of_a_virtual_machine_counts_once_the_servers_confirm_it() {
     assert_eq!(bob.run_in_boot((1, 3), 543, |_| Ok(())), 0);
 }
 
+/// The client is online in minute 1, and the virtual machine pauses for 9 hours after minute 3.
+#[test]
+fn pause_of_a_virtual_machine_counts_only_for_a_timer_that_started_before_it() {
+    for (start_minutes, expected_counts) in [((2, 2), [0, 0, 0]), ((4, 544), [1, 1, 0])] {
+        let bob = create_recipient();
+        bob.run_in_boot((1, 1), 1, synchronize_clock);
+        bob.run_in_boot((1, start_minutes.0), start_minutes.1, |records| records.start_shown_timer(1, false));
+        bob.run_in_boot((1, 5), 545, synchronize_clock);
+        let counts = [6, 63, 65].map(|minute| bob.run_in_boot((1, minute), minute as i64 + 540, |_| Ok(())));
+        assert_eq!(counts, expected_counts, "S1100: start_minutes is {start_minutes:?}");
+    }
+}
+
 #[test]
 fn timer_that_starts_before_an_offline_correction_and_a_reboot_lasts_its_lifetime() {
     let bob = create_recipient();
