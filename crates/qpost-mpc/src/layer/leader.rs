@@ -71,9 +71,7 @@ impl Leader {
         self.reporters = self.reporters.difference(&unavailable);
         let awaited = session.latest_receivers.difference(&unavailable).difference(&session.config.lagging_servers);
         let complete = (has_new_report || is_tick).then(|| self.select_complete(session, plan, &awaited)).flatten();
-        let has_nearly_all_reports = awaited.difference(&self.reporters).len() <= count_slack(session, &awaited);
-        let is_due = is_tick || (has_new_report && has_nearly_all_reports && decides_between_ticks(session, plan));
-        let selection = complete.or_else(|| is_due.then(|| self.select_partial(session, plan, &awaited, wait))?);
+        let selection = complete.or_else(|| is_tick.then(|| self.select_partial(session, plan, &awaited, wait))?);
         if let Some(selection) = selection {
             self.send_decision(session, selection);
         }
@@ -141,9 +139,10 @@ impl Leader {
             let has_timed_out = !session.config.is_robust && wait.get_elapsed() >= quorum_time + timeout;
             return (has_stalled || has_timed_out).then_some(selection);
         }
-        let (slack, late_count) = (count_slack(session, awaited), awaited.difference(&selection.receivers).len());
-        let may_omit = decides_between_ticks(session, plan) || wait.get_elapsed() > quorum_time;
-        let is_nearly_complete = (late_count == 0 || (late_count <= slack && may_omit)) && !plan.is_exhaustive;
+        let slack = awaited.len().saturating_sub(session.config.quorum) / SLACK_DIVISOR;
+        let late_count = awaited.difference(&selection.receivers).len();
+        let is_nearly_complete =
+            (late_count == 0 || (late_count <= slack && wait.get_elapsed() > quorum_time)) && !plan.is_exhaustive;
         // The spread of the servers grows with the duration of the layer.
         let straggler_timeout = timeouts.straggler.max((quorum_time / 2).min(timeouts.overdue / 2));
         (is_nearly_complete || wait.get_elapsed() >= quorum_time + straggler_timeout).then_some(selection)
@@ -193,17 +192,6 @@ impl Leader {
             session.send_message(receiver, Step::Decision, Kind::Decision, &body);
         }
     }
-}
-
-/// Returns how many of `awaited` a layer may leave out without a straggler timeout.
-fn count_slack<C: Channel>(session: &Session<C>, awaited: &ServerSet) -> usize {
-    awaited.len().saturating_sub(session.config.quorum) / SLACK_DIVISOR
-}
-
-/// Returns whether the layer leaves out its slack at once, and not one tick after its quorum. Nothing of such a layer is
-/// stored, so a server that misses it still gets the results.
-fn decides_between_ticks<C: Channel>(session: &Session<C>, plan: &Plan) -> bool {
-    !session.config.is_robust && matches!(plan.step, Step::Input | Step::FirstStage | Step::Addresses)
 }
 
 /// Returns the servers that the leader of a robust session names neither as dealers nor as receivers.
