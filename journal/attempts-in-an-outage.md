@@ -22,7 +22,7 @@ At 500 servers, a retry also omitted 13 servers whose entries were queued, and a
 | **The manifest names a ledger height.** Lanes, quorums and the destination follow from that state. A view keeps four earlier states. | The state must have the server's own threshold, and for a shuffle its own stage. The attempt is thus one that could have started on it. Participants, epochs, clients and pending submissions are still checked against the server's own state. The transcript quorum uses the larger of both memberships. |
 | **The commit quorum of an outage is the holder quorum** of the stored lanes. | That is the dealer quorum plus a fifth of the members, which was already the lower bound. It is a condition for votes, so stored blocks replay as before. |
 | **The leader chooses the product lanes**, between the usual ones and half of them. | The degree of every sharing is still t + lanes - 1. Stored lanes, check lanes and holder quorums do not depend on the choice. Servers refuse lanes whose dealings exceed those of the largest usual attempt, so frame limits and memory stay as they were. |
-| **The leader chooses the last round.** The result names it as the committed round, so later rounds are not omitted: members send no graded pieces, clients resend nothing, and the next attempt starts at once. | A cut is by round, never by client. It must follow the committed round. Each client whose only submissions are deferred counts toward the 10% that a manifest may omit, so an old submission is still shuffled with the clients that are online. The choice uses only announced rates and public counts. |
+| **The leader chooses the last round.** The result names it as the committed round, so later rounds are not omitted: members send no graded pieces, clients resend nothing, and the next attempt starts at once. | A cut is by round, never by client. It must follow the committed round. Each client with a deferred submission counts toward the 10% that a manifest may omit, unless the manifest has one of its submissions that this server or over t others hold. An old submission is thus still shuffled with the clients that are online. The choice uses only announced rates and public counts. |
 | **Only incomplete submissions are corrected.** The leader compares each holder's digest with its own nonces, and names the submissions that a needed dealer lacks. | Each dealer checks the manifest's digest against its own nonces of all other submissions, so honest dealers never mix two sharings. The named ones pass the correction's test of nonces. All enter one request and one grid. A nonzero syndrome corrects the rest. |
 | **Robust attempts wait for four failures** if there are under t spare servers, no accusation and no failed check. | Robustness serves progress only. Byzantine servers that stay away to cause this condition gain two ordinary attempts. |
 | **A layer that needs a slow dealer allows for its rate.** The slowest uplinks deal last. | No timeout assumes under a quarter of the rate of the slowest server but t. |

@@ -4,7 +4,7 @@
 //! holders lack the input, the leader selects an input that `2 threshold` lack, and a selected input counts as
 //! invented if more than `3 threshold` lack it. No client can then make a server refuse an honest leader's manifest.
 
-use qpost_protocol::{SubmissionId, SubmissionSet};
+use qpost_protocol::{ClientSet, SubmissionId, SubmissionSet};
 
 use super::selection::{MIN_TOLERATED_OMISSIONS, count_lacking};
 use super::{Holdings, ManifestFault};
@@ -22,6 +22,10 @@ pub struct InputComparison {
     pub selected: SubmissionSet,
     /// The selected inputs that this server lacks although it is a holder.
     pub missing: SubmissionSet,
+    /// The inputs that this server holds of the rounds that the manifest defers.
+    pub deferred: SubmissionSet,
+    /// The selected inputs that an honest server holds. A leader can invent the others.
+    pub confirmed: SubmissionSet,
 }
 
 impl InputComparison {
@@ -29,14 +33,20 @@ impl InputComparison {
         self.expected.difference(&self.selected)
     }
 
-    /// Removes the omitted and the missing inputs that the `holdings` of all servers explain.
+    /// Removes the omitted, deferred and missing inputs that the `holdings` of all servers explain, and confirms further ones.
     pub fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
         let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
         let is_excused = |lacking_count| lacking_count > threshold || informative.len() < self.quorum + lacking_count;
-        let omitted = self.list_omitted();
+        let omitted = self.list_omitted().union(&self.deferred);
         let lacking_counts = count_lacking(informative.iter().copied(), &omitted);
         let excused = omitted.iter().filter(|id| is_excused(lacking_counts.get(id).copied().unwrap_or(0)));
-        self.expected = self.expected.difference(&excused.collect());
+        let excused = excused.collect();
+        (self.expected, self.deferred) = (self.expected.difference(&excused), self.deferred.difference(&excused));
+        let is_confirmed = |&id: &SubmissionId| {
+            self.confirmed.contains(id)
+                || holdings.iter().filter(|held| held.inputs.contains(id)).nth(threshold).is_some()
+        };
+        self.confirmed = self.selected.iter().filter(is_confirmed).collect();
 
         // The manifest can name far more inputs than exist, so this keeps no count for each.
         let is_invented = |&id: &SubmissionId| {
@@ -47,10 +57,20 @@ impl InputComparison {
     }
 }
 
+/// Returns the clients with a deferred input and no confirmed one. Each counts as one omission, unless it already has one. A
+/// leader therefore cannot shuffle an old round without the clients that are online now.
+fn count_uncovered_clients(comparisons: &[InputComparison]) -> usize {
+    let counted = Vec::from_iter(comparisons.iter().map(|each| each.confirmed.union(&each.list_omitted())));
+    let mut clients = ClientSet::from_iter(counted.iter().flat_map(SubmissionSet::iter).map(|id| id.client));
+    comparisons.iter().flat_map(|each| each.deferred.iter()).filter(|id| clients.insert(id.client)).count()
+}
+
 /// Returns the reason to refuse a manifest, unless the other servers' holdings explain it.
 pub fn find_objection(comparisons: &[InputComparison]) -> Option<ManifestFault> {
     let sum = |count: fn(&InputComparison) -> usize| comparisons.iter().map(count).sum::<usize>();
-    let (expected_count, omitted_count) = (sum(|each| each.expected.len()), sum(|each| each.list_omitted().len()));
+    let uncovered_count = count_uncovered_clients(comparisons);
+    let [expected_count, omitted_count] =
+        [sum(|each| each.expected.len()), sum(|each| each.list_omitted().len())].map(|count| count + uncovered_count);
     let overdue_count = sum(|each| each.list_omitted().intersection(&each.overdue).len());
     let (invented_count, tolerated_count) =
         (sum(|each| each.missing.len()), MIN_TOLERATED_OMISSIONS.max(expected_count / 10));
@@ -115,6 +135,28 @@ mod tests {
         assert!(is_refused(InputComparison { quorum: 13, ..compare_with(0..40) }, &holdings));
         holdings[4].is_supplied = true;
         assert!(!is_refused(InputComparison { quorum: 13, ..compare_with(0..40) }, &holdings));
+    }
+
+    /// The manifest names 100 inputs of round 7, of which only `real_count` exist, and defers 100 of each of two later rounds.
+    /// Four of 16 servers claim the invented ones.
+    fn find_objection_to_deferral(real_count: u32, own_count: u32) -> Option<ManifestFault> {
+        let list_later = |id: SubmissionId| [8, 9].map(|round| SubmissionId { round, ..id });
+        let deferred: SubmissionSet = create_set(0..100).iter().flat_map(list_later).collect();
+        let mut holdings = create_holdings(16, |server, client| server >= 4 && client >= real_count);
+        holdings.iter_mut().for_each(|held| held.inputs = held.inputs.union(&deferred));
+        let (expected, selected) = (create_set(0..own_count), create_set(0..100));
+        let (missing, confirmed) = (selected.difference(&expected), expected.clone());
+        let mut comparison = InputComparison { expected, selected, missing, deferred, confirmed, ..Default::default() };
+        comparison.apply_holdings(&Vec::from_iter(&holdings), 4);
+        find_objection(&[comparison])
+    }
+
+    #[test]
+    fn client_with_only_deferred_and_invented_inputs_counts_as_omitted() {
+        let describe_fault = |omitted_count| Some(ManifestFault::OmittedInputs { omitted_count, expected_count: 100 });
+        let objections = [100, 90, 89, 1].map(|count| find_objection_to_deferral(count, count));
+        assert_eq!(objections, [None, None, describe_fault(11), describe_fault(99)]);
+        assert_eq!(find_objection_to_deferral(100, 0), None, "the other servers hold the selected inputs");
     }
 
     #[test]

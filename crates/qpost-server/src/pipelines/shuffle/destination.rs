@@ -76,7 +76,10 @@ pub fn build_result<Inputs>(
     (output, mailbox_set, has_few_holders): (RoundOutput, MailboxSet, bool),
 ) -> Result<AttemptResult, AttemptError> {
     let RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, transcript, .. } = output;
-    let (coin, attempt_count) = (hash_value("round coin", &transcript), u32::from(attempt.id.index) + 1);
+    // An attempt that defers rounds follows a failed or a late one, so the ledger must not count it as a healthy first attempt.
+    let min_attempt_count = if attempt.state.sealed.is_none() && round < attempt.id.round { 2 } else { 1 };
+    let attempt_count = (u32::from(attempt.id.index) + 1).max(min_attempt_count);
+    let coin = hash_value("round coin", &transcript);
     let result = RoundResult {
         round,
         accepted,

@@ -1,11 +1,13 @@
 //! The submissions of a shuffle attempt: each server's report, the leader's choice, and its checks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use qpost_mpc::InputGroup;
+use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::Nonce;
 use qpost_protocol::submission::CellShare;
-use qpost_protocol::{ClientSet, Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
+use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId, SubmissionSet};
 
 use crate::attempt::Attempt;
 use crate::entry::{Entry, HeldShares, ReconstructedShares};
@@ -128,16 +130,6 @@ pub fn check_submissions(
     Ok(())
 }
 
-/// Removes the submissions after `last_round` from those that `comparisons` expect, but for one of each client that has no
-/// other in the attempt. A leader therefore cannot shuffle an old round without the clients that are online now.
-fn excuse_deferred_rounds(comparisons: &mut [InputComparison], last_round: Round) {
-    let ids = comparisons.iter().flat_map(|each| each.selected.iter().chain(each.expected.iter()));
-    let mut counted_clients = ClientSet::from_iter(ids.filter(|id| id.round <= last_round).map(|id| id.client));
-    for InputComparison { expected, .. } in comparisons.iter_mut().rev() {
-        *expected = expected.iter().filter(|id| id.round <= last_round || counted_clients.insert(id.client)).collect();
-    }
-}
-
 /// Compares each epoch's `submissions` of a manifest, which covers the rounds up to `last_round`, with this server's `report`.
 pub fn compare_submissions(
     attempt: &Attempt<'_>,
@@ -145,22 +137,27 @@ pub fn compare_submissions(
     report: &EpochHoldings,
 ) -> Vec<InputComparison> {
     let state = attempt.state;
-    let comparisons = state.iter_open_epochs().filter_map(|epoch| {
-        let (held, selection) = (&report.get(&epoch.number)?.inputs, submissions.get(&epoch.number));
+    let is_compared =
+        |epoch: &&Arc<Epoch>| report.contains_key(&epoch.number) || submissions.contains_key(&epoch.number);
+    let comparisons = state.iter_open_epochs().filter(is_compared).map(|epoch| {
+        // A server without the keys of an epoch still needs the others' evidence that its submissions cover their clients.
+        let held = &report.get(&epoch.number).map(|held| held.inputs.clone()).unwrap_or_default();
+        let selection = submissions.get(&epoch.number);
         let quorum = state.get_input_quorum(epoch);
         // A superseded epoch can lack a quorum for good, and must not stop the rounds that close it.
         let expects_older = selection.is_some() || epoch.number == state.epoch.number;
         let is_older = |id: &SubmissionId| id.round < attempt.id.round;
-        let expected: SubmissionSet = held.iter().filter(|id| expects_older || !is_older(id)).collect();
+        let mut expected: SubmissionSet = held.iter().filter(|id| expects_older || !is_older(id)).collect();
+        let deferred = expected.iter().filter(|id| id.round > last_round).collect();
+        expected.retain_rounds(|round| round <= last_round);
         let selected = selection.map(|selection| selection.inputs.clone()).unwrap_or_default();
         let is_holder = selection.is_some_and(|selection| selection.holders.contains(attempt.context.id));
         let overdue = expected.iter().filter(|&id| is_overdue(state, id)).collect();
         let missing = if is_holder { selected.difference(held) } else { SubmissionSet::default() };
-        Some(InputComparison { group: epoch.number, expected, quorum, overdue, selected, missing })
+        let confirmed = selected.intersection(held);
+        InputComparison { group: epoch.number, expected, quorum, overdue, selected, missing, deferred, confirmed }
     });
-    let mut comparisons = Vec::from_iter(comparisons);
-    excuse_deferred_rounds(&mut comparisons, last_round);
-    comparisons
+    comparisons.collect()
 }
 
 /// Keeps only the first cell of a client and round. Copies of a client can submit in two epochs, and their entries would have
@@ -238,21 +235,6 @@ mod tests {
     fn unproven_submission_is_neither_accepted_nor_rejected() {
         let inputs = Submissions::from([(0, Selection { inputs: create_set(&[0, 1, 2]), ..Selection::default() })]);
         assert_eq!(classify_submissions(&inputs, &[1, 2], &[1]), (create_set(&[0]), create_set(&[2])));
-    }
-
-    #[test]
-    fn deferred_rounds_are_excused_unless_they_have_other_clients_than_the_covered_ones() {
-        let list_ids =
-            |round, client_count| (0..client_count).map(move |client| SubmissionId { round, client: ClientId(client) });
-        let find_fault = |covered_count| {
-            let selected = SubmissionSet::from_iter(list_ids(5, covered_count));
-            let expected = selected.iter().chain(list_ids(6, 100)).chain(list_ids(7, 100)).collect();
-            let mut comparisons = [InputComparison { expected, selected, ..Default::default() }];
-            excuse_deferred_rounds(&mut comparisons, 5);
-            crate::inputs::find_objection(&comparisons)
-        };
-        let describe_fault = |omitted_count| Some(ManifestFault::OmittedInputs { omitted_count, expected_count: 100 });
-        assert_eq!([100, 90, 89, 1].map(find_fault), [None, None, describe_fault(11), describe_fault(99)]);
     }
 
     #[test]
