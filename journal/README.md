@@ -35,6 +35,8 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [A server's CPU time and memory](cpu-and-memory.md)
 - [Replacing the allocator: no gain](allocator.md)
 - [Field kernels](field-kernels.md)
+- [Auxiliary partitions](auxiliary-partitions.md)
+- [Mailboxes only for admitted clients: built, and reverted](admitted-mailboxes.md)
 - [A client's bytes](client-bytes.md)
 - [A fetch's redundancy on request](deferred-redundancy.md)
 - [Dealing by upload](dealer-turns.md)

@@ -43,8 +43,6 @@ pub struct Traffic {
     live_count: usize,
     threshold: usize,
     lanes: Lanes,
-    /// The number of mailboxes and the bound of their identifiers, or `None` if every identifier has one.
-    mailbox_extent: Option<(usize, usize)>,
     /// The lanes of products after a failure.
     narrow_lanes: usize,
     /// The lanes of the reserves of a batch of preparations, unless it has those of the attempt.
@@ -92,7 +90,6 @@ impl Traffic {
             live_count,
             threshold,
             lanes,
-            mailbox_extent: None,
             narrow_lanes,
             outage_lanes: None,
             keeps_mailboxes: false,
@@ -298,20 +295,18 @@ impl Traffic {
     }
 
     /// Adds the layer of the addresses, and describes the transpositions of the mailboxes.
-    fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_capacity: usize) -> Vec<Transposition> {
-        let (client_count, id_end) = self.mailbox_extent.unwrap_or((client_capacity, client_capacity));
+    fn add_addresses(&mut self, [block_count, plane_count]: [usize; 2], client_count: usize) -> Vec<Transposition> {
         let (lanes, digits) = (self.lanes, self.get_layout([1, block_count, plane_count], self.lanes.product));
         let Layout { lanes: mailbox_lanes, degree, .. } = self.get_layout([1, 1, MAILBOX_ELEMENTS], lanes.mailbox);
         let previous = MailboxLayout { client_count, lanes: mailbox_lanes, degree, sum_set: SumSet::All };
         let inputs = DeliveryInputs {
             client_count,
-            id_end,
             digits,
             previous: (!self.keeps_mailboxes).then_some(previous),
             allows_merging: true,
         };
         let delivery = Delivery::choose(inputs, lanes);
-        let ((high_count, low_count), area) = (delivery.get_side_counts(), delivery.get_lanes());
+        let ((high_count, low_count), area) = (delivery.get_rectangle_counts(), delivery.get_lanes());
         let sides = [(high_count, 0), (low_count, digits.lanes)].map(|(count, first_lane)| Layout {
             plane_count: count * block_count,
             row_count: area,
@@ -320,14 +315,14 @@ impl Traffic {
         });
         let mut sources =
             get_merged_layout(sides).filter(|_| delivery.is_merged).map_or(sides.into(), |layout| vec![layout]);
-        let rectangle_count = delivery.count_rectangles();
+        let rectangle_count = high_count * low_count;
         let stored = [rectangle_count, area, MAILBOX_ELEMENTS];
         sources.extend(inputs.previous.map(|_| self.get_layout(stored, lanes.mailbox)));
         let describe_source = |source| Transposition { source, lanes: area, surplus_count: 0 };
         let mut addresses = Vec::from_iter(sources.into_iter().map(describe_source));
         let transposed = [rectangle_count, MAILBOX_ELEMENTS, area];
         let mut results = vec![self.describe_product(transposed, lanes.mailbox)];
-        if !self.keeps_partition && has_partitions(client_capacity, self.threshold) {
+        if !self.keeps_partition && has_partitions(client_count, self.threshold) {
             let source = self.get_layout(stored, lanes.mailbox);
             addresses.push(Transposition { source, lanes: area, surplus_count: self.threshold });
             results.push(self.describe_factor(transposed, lanes.mailbox));

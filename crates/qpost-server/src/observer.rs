@@ -205,10 +205,6 @@ pub trait Observer: Send + Sync {
     #[cfg(feature = "lab")]
     fn intercept_input_share(&self, _share: &mut [Fp]) {}
 
-    /// Sees the admissions to which this server, as a leader, gives a mailbox. A test overwrites it.
-    #[cfg(feature = "lab")]
-    fn intercept_directory_length(&self, _directory_length: &mut u32) {}
-
     /// Sees whether the mailboxes of an attempt have partitions. A test overwrites it, since only large networks have any.
     #[cfg(feature = "lab")]
     fn intercept_partition_use(&self, _has_partitions: &mut bool) {}

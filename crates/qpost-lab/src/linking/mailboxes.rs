@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use qpost_field::{Fp, Matrix, compute_interpolation_matrix, get_lane_points, get_party_point};
 use qpost_mpc::{MailboxShares, RoundShares};
+use qpost_protocol::ClientId;
 use qpost_protocol::codec::decode_record;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, decode_cells};
 use qpost_runtime::Disk;
@@ -43,7 +44,7 @@ pub(super) fn decode_mailboxes(holders: &[(usize, &StoredMailboxes)]) -> BTreeMa
     let points = Vec::from_iter(holders.iter().map(|&(holder, _)| get_party_point(holder as u16)));
     let decoder = compute_interpolation_matrix(&points, &get_lane_points(layout.lanes));
     let decode_positions = |client: usize| {
-        let shares = holders.iter().flat_map(|(_, stored)| stored.shares.get_share(client));
+        let shares = holders.iter().flat_map(|(_, stored)| stored.shares.get_share(ClientId(client as u32)));
         let shares = Matrix::from_vec(holders.len(), layout.get_row_count(), shares.copied().collect());
         let sums = decoder.multiply(&shares).transpose().into_vec();
         Some((client, decode_cells(&sums[..MAILBOX_ELEMENTS], 0, 0)?.into_iter().map(|cell| cell.value).collect()))

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use qpost_protocol::ClientSet;
 use qpost_protocol::code::Code;
 
 use super::{LinkRates, Traffic};
@@ -22,10 +21,8 @@ pub struct ShuffleSize {
     pub threshold: usize,
     /// The submissions.
     pub cell_count: usize,
-    /// The identifiers that a cell can address are below it.
+    /// The number of mailboxes.
     pub client_capacity: usize,
-    /// Those that have a mailbox.
-    pub mailbox_clients: ClientSet,
     /// The lanes of each input group.
     pub input_lanes: Vec<usize>,
     /// The preparations, which must be valid. Without any, the attempt computes its own.
@@ -38,8 +35,6 @@ impl ShuffleSize {
     /// Returns the traffic of the attempt with `lanes`, if it needs no correction.
     pub fn predict_traffic(&self, lanes: Lanes) -> Traffic {
         let mut traffic = Traffic::from_lanes(self.participant_count, self.threshold, lanes);
-        traffic.mailbox_extent =
-            self.mailbox_clients.iter().last().map(|last| (self.mailbox_clients.len(), last.0 as usize + 1));
         let grids = self.preparations.iter().map(PreparationId::get_grid);
         let grid = grids.reduce(|all, grid| Grid { block_count: all.block_count + grid.block_count, ..all });
         let grid = grid.unwrap_or_else(|| {
@@ -98,7 +93,6 @@ mod tests {
             threshold: 100,
             cell_count: 5000,
             client_capacity: 6250,
-            mailbox_clients: (0..6250).map(qpost_protocol::ClientId).collect(),
             input_lanes: vec![101],
             preparations: Vec::new(),
             code: Code::from_lanes(72),

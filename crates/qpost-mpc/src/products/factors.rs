@@ -26,9 +26,8 @@ pub(crate) enum LeftFactor {
     Dense(Tensor),
     /// `[g, h; c]` where j equals h, and zero elsewhere.
     Diagonal(Tensor),
-    /// `[g, h; c]` times the power that one of `families` has for j and h, where j has `row_count` values. If `is_paired`, k has a
-    /// single value, whose right factor is plane g of the right tensor.
-    Powers { tensor: Tensor, families: Vec<PowerFamily>, row_count: usize, is_paired: bool },
+    /// `[g, h; c]` times the power that one of `families` has for j and h, where j has `row_count` values.
+    Powers { tensor: Tensor, families: Vec<PowerFamily>, row_count: usize },
 }
 
 /// The product `[(g, k), j; c]`: the sum over h of `left[g, j, h] right[k, h]` in each column c, plus `addend`.
@@ -91,7 +90,6 @@ impl Factors {
         match self.left {
             LeftFactor::Dense(_) => [1, plane_count, left.plane_count],
             LeftFactor::Diagonal(_) => [left.plane_count, plane_count, left.row_count],
-            LeftFactor::Powers { row_count, is_paired: true, .. } => [left.plane_count, 1, row_count],
             LeftFactor::Powers { row_count, .. } => [left.plane_count, plane_count, row_count],
         }
     }
@@ -106,7 +104,7 @@ impl Factors {
             LeftFactor::Diagonal(_) => Tensor::from_fn(layout, |tile, plane, row| {
                 left.get_share(tile, plane / plane_count, row) * right.get_share(tile, plane % plane_count, row)
             }),
-            LeftFactor::Powers { families, .. } => sum_powers(layout, families, [left, right], plane_count),
+            LeftFactor::Powers { families, .. } => sum_powers(layout, families, [left, right]),
         };
         self.addend.iter().for_each(|addend| product.add_tensor(addend));
         product.reshape_planes(layout.plane_count / self.stripe_count)
@@ -128,20 +126,12 @@ impl Factors {
                 sums.get_share(tile, index, row) * factors[(index, row)]
             })
         };
-        let add_right = |left| [left, combine_planes(&self.right, &planes)];
-        let [left, right] = match &self.left {
-            LeftFactor::Dense(_) => add_right(combine_planes(tensor, &multiply_pairs(groups, rows))),
-            LeftFactor::Diagonal(_) => add_right(scale_groups(rows)),
-            LeftFactor::Powers { families, is_paired: false, .. } => {
-                add_right(scale_groups(&evaluate_polynomials(rows, families)))
-            }
-            // No sum over g factors out, so each pair (g, h) is a term.
-            LeftFactor::Powers { families, is_paired: true, .. } => {
-                let weights = multiply_pairs(groups, &evaluate_polynomials(rows, families));
-                let right_weights = gather_weights(&planes, weights.column_count(), |_| Some(0));
-                [scale_terms(tensor, &weights), scale_terms(&self.right, &right_weights)]
-            }
+        let left = match &self.left {
+            LeftFactor::Dense(_) => combine_planes(tensor, &multiply_pairs(groups, rows)),
+            LeftFactor::Diagonal(_) => scale_groups(rows),
+            LeftFactor::Powers { families, .. } => scale_groups(&evaluate_polynomials(rows, families)),
         };
+        let right = combine_planes(&self.right, &planes);
         let Some(addend) = &self.addend else { return [left, right] };
         // The addend is one more term, whose right factor is the constant polynomial 1.
         let addend = combine_rows(&combine_planes(addend, &multiply_pairs(groups, &planes)), rows);
@@ -154,15 +144,6 @@ impl Factors {
             all_terms
         })
     }
-}
-
-/// Turns `[g, h; c]` into `[challenge, (g, h); c]`, with `weights` for (g, h).
-fn scale_terms(tensor: &Tensor, weights: &Matrix) -> Tensor {
-    let layout @ Layout { plane_count, row_count, .. } = tensor.get_layout();
-    let terms = Layout { plane_count: CHALLENGE_COUNT, row_count: plane_count * row_count, ..layout };
-    Tensor::from_fn(terms, |tile, index, term| {
-        weights[(index, term)] * tensor.get_share(tile, term / row_count, term % row_count)
-    })
 }
 
 /// Returns the matrix whose row e has the e-th powers of `points`, for each e below `row_count`, which is positive.
@@ -195,18 +176,16 @@ pub(crate) fn evaluate_polynomials(coefficients: &Matrix, families: &[PowerFamil
     values
 }
 
-/// Returns `[(g, k), j; c]`: the sum over h of `left[g, h] right[k, h]` times the power that `families` have for j and h. k has
-/// `right_count` values. If that is 1, a `right` of several planes has one for each g.
-fn sum_powers(layout: Layout, families: &[PowerFamily], [left, right]: [&Tensor; 2], right_count: usize) -> Tensor {
-    let (Layout { plane_count, row_count, .. }, right_planes) = (layout, right.get_layout().plane_count);
+/// Returns `[(g, k), j; c]`: the sum over h of `left[g, h] right[k, h]` times the power that `families` have for j and h.
+fn sum_powers(layout: Layout, families: &[PowerFamily], [left, right]: [&Tensor; 2]) -> Tensor {
+    let (Layout { plane_count, row_count, .. }, right_count) = (layout, right.get_layout().plane_count);
     let sum_count = layout.get_tile_count() * plane_count;
     let mut sums = Matrix::zeros(row_count, sum_count);
     for batch in iter_batches(right.get_layout().row_count) {
         let mut terms = Matrix::zeros(sum_count, batch.len());
         for index in 0..sum_count {
             let (tile, plane) = (index / plane_count, index % plane_count);
-            let (left, right) =
-                (left.get_plane(tile, plane / right_count), right.get_plane(tile, plane % right_planes));
+            let (left, right) = (left.get_plane(tile, plane / right_count), right.get_plane(tile, plane % right_count));
             add_products(terms.row_mut(index), &left[batch.clone()], &right[batch.clone()]);
         }
         let terms = terms.transpose();

@@ -111,7 +111,6 @@ fn create_factors(kind: usize, tensor: Tensor) -> Factors {
         0 | 3 => LeftFactor::Dense(tensor),
         1 => LeftFactor::Diagonal(tensor),
         _ => LeftFactor::Powers {
-            is_paired: false,
             tensor,
             families: vec![PowerFamily { rows: 0..3, points: (2..7).map(Fp::new).collect() }],
             row_count: 3,

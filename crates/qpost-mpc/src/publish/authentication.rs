@@ -8,9 +8,9 @@
 mod tests;
 
 use qpost_field::{Elements, Fp};
+use qpost_protocol::ServerSet;
 use qpost_protocol::code::Code;
 use qpost_protocol::parameters::{get_crash_tolerance, get_dealer_quorum};
-use qpost_protocol::{ClientSet, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use super::rows::open_rows;
@@ -144,11 +144,11 @@ async fn recover_values<C: Channel>(
     Ok(planes.map(|planes| planes.slice_rows(start..start + layout.row_count)))
 }
 
-/// Moves the mailboxes of the latest commit, which are those of `clients`, from `holders`, which have its tags, to all participants.
+/// Moves the mailboxes of the latest commit from `holders`, which have its tags, to all participants.
 pub async fn recover_mailboxes<C: Channel>(
     session: &mut Session<C>,
     lanes: Lanes,
-    (layout, clients, holders): (MailboxLayout, ClientSet, &ServerSet),
+    (layout, holders): (MailboxLayout, &ServerSet),
     shares: Option<&RoundShares>,
 ) -> Result<PreviousMailboxes, MpcError> {
     let shares = shares.and_then(|own| Some((own.mailboxes.get_elements(), &own.tags.as_ref()?.mailboxes)));
@@ -156,12 +156,7 @@ pub async fn recover_mailboxes<C: Channel>(
     let (layout, holders) =
         (MailboxLayout { degree: values.get_layout().degree, ..layout }, values.get_holders().clone());
     let shares = values.into_held().and_then(|values| MailboxShares::new(layout, values.into_elements()));
-    Ok(PreviousMailboxes {
-        layout: layout.get_total_layout(),
-        clients,
-        holders,
-        shares: shares.map(MailboxShares::into_total),
-    })
+    Ok(PreviousMailboxes { layout: layout.get_total_layout(), holders, shares: shares.map(MailboxShares::into_total) })
 }
 
 /// Publishes the bodies of the latest commit from `holders`, which have its tags. Returns this server's rows in each of

@@ -1,27 +1,29 @@
 //! Delivery: adds the powers of each cell's locators, weighted by its position, to its recipient's mailbox.
+//!
+//! The mailboxes form a grid, indexed by the two digits of an address. One sharing holds a rectangle of
+//! `high_lanes` by `low_lanes` mailboxes. Each digit is then replicated across one side of the rectangle
+//! only, instead of across all lanes.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use qpost_field::{Fp, Matrix, Prf, add_scaled};
-use qpost_protocol::cell::split_address;
+use qpost_field::{Fp, Prf, add_scaled};
+use qpost_protocol::ServerSet;
+use qpost_protocol::cell::{combine_digits, split_address};
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
-use qpost_protocol::{ClientSet, ServerSet};
+use qpost_protocol::parameters::{CellLayout, get_dealer_quorum, get_degree};
 
 use super::merging::{get_merged_layout, merge_tensors, split_transposition};
-use super::{Delivery, MailboxLayout, MailboxShares};
-use crate::coin::{CHALLENGE_COUNT, draw_challenges};
-use crate::layer::{Request, Shared, take_array};
+use super::{MailboxLayout, MailboxShares};
+use crate::coin::draw_challenges;
+use crate::layer::{Request, Shared, get_spare_count, take_array};
 use crate::products::weights::{combine_planes, create_unit_weights, gather_weights, multiply_pairs};
 use crate::products::{Equation, Factors, LeftFactor, PowerFamily, ProductChecks, evaluate_polynomials};
-use crate::{Channel, Layout, MpcError, Session, Step, Tensor};
+use crate::{Channel, Lanes, Layout, MpcError, Session, Step, Tensor, balance_lanes};
 
 /// The mailboxes of the latest commit.
 pub struct PreviousMailboxes {
     /// The layout in the ledger.
     pub layout: MailboxLayout,
-    /// The identifiers of the mailboxes, whose shares are in ascending order.
-    pub clients: ClientSet,
     /// The servers that may hold shares.
     pub holders: ServerSet,
     /// This server's shares. They are ignored unless they have `layout`.
@@ -32,16 +34,6 @@ impl PreviousMailboxes {
     /// Returns this server's shares, if they have the layout.
     pub(super) fn find_shares(&self) -> Option<&MailboxShares> {
         self.shares.as_ref().filter(|shares| shares.get_layout() == self.layout)
-    }
-
-    /// Keeps only the mailboxes of `clients`, and adds an empty one for each that is new.
-    pub(super) fn select_clients(&mut self, clients: &ClientSet) {
-        if self.clients != *clients {
-            let old_ids = list_indices(&self.clients);
-            let indices = Vec::from_iter(list_indices(clients).iter().map(|id| old_ids.binary_search(id).ok()));
-            self.shares = self.find_shares().map(|shares| shares.gather_mailboxes(&indices));
-            (self.layout.client_count, self.clients) = (indices.len(), clients.clone());
-        }
     }
 }
 
@@ -70,42 +62,116 @@ pub(crate) struct Addresses {
     pub families: Vec<PowerFamily>,
 }
 
-/// Returns the identifiers of `clients` in ascending order.
-pub(super) fn list_indices(clients: &ClientSet) -> Vec<usize> {
-    clients.iter().map(|client| client.0 as usize).collect()
+/// What the choice of a [`Delivery`] depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct DeliveryInputs {
+    pub client_count: usize,
+    /// The layout of the high digit.
+    pub digits: Layout,
+    /// The layout of the previous mailboxes, if they are reshared.
+    pub previous: Option<MailboxLayout>,
+    /// Whether the digits have adjacent lanes, and are dealt without syndromes.
+    pub allows_merging: bool,
+}
+
+/// The arrangement of the mailboxes in rectangles, `[rectangle, e; lane]`.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery {
+    client_count: usize,
+    high_lanes: usize,
+    low_lanes: usize,
+    /// Whether both digits are dealt as [one sharing](super::merging).
+    pub is_merged: bool,
 }
 
 impl Delivery {
-    /// `previous` must have the mailboxes `ids`.
-    pub(super) fn arrange_previous(&self, ids: &[usize], previous: &PreviousMailboxes) -> PreviousSums {
+    /// Returns the arrangement with the fewest bytes.
+    pub fn choose(
+        DeliveryInputs { client_count, digits, previous, allows_merging }: DeliveryInputs,
+        lanes: Lanes,
+    ) -> Self {
+        let (threshold, sharing_count) = (digits.degree + 1 - digits.lanes, digits.row_count * digits.get_tile_count());
+        let CellLayout { high_digit_base: high_base, low_digit_base } = CellLayout::from_capacity(client_count);
+        let create_candidate = |high_limit: usize, is_merged| {
+            let high_lanes = balance_lanes(high_base, high_limit);
+            let low_lanes = balance_lanes(low_digit_base, lanes.product / high_lanes);
+            Self { client_count, high_lanes, low_lanes, is_merged }
+        };
+        let count_dealings = |candidate: &Self| {
+            let ((high_count, low_count), spare_count) =
+                (candidate.get_rectangle_counts(), get_spare_count(5 * threshold));
+            let (side_count, digit_degree) = match candidate.is_merged {
+                true => (high_count.max(low_count), digits.degree + digits.lanes),
+                false => (high_count + low_count, digits.degree),
+            };
+            let (row_count, degree) = previous.map_or((0, 0), |layout| (layout.get_row_count(), layout.degree));
+            let product_degree = 2 * get_degree(threshold, candidate.get_lanes());
+            (side_count * sharing_count + high_count * low_count * row_count)
+                * (digit_degree.max(degree) + 1 + spare_count)
+                + high_count * low_count * MAILBOX_ELEMENTS.div_ceil(lanes.mailbox) * (product_degree + 1 + spare_count)
+        };
+        // The test of a merged reshare must need no more dealers than a product does.
+        let can_merge = allows_merging
+            && get_dealer_quorum(threshold, digits.degree + digits.lanes) <= lanes.get_product_quorum(threshold);
+        let candidates =
+            (1..=lanes.product).flat_map(|limit| [false, can_merge].map(|each| create_candidate(limit, each)));
+        candidates.min_by_key(count_dealings).unwrap_or(create_candidate(1, false))
+    }
+
+    pub fn get_lanes(&self) -> usize {
+        self.high_lanes * self.low_lanes
+    }
+
+    /// Returns the number of rectangles along the high digit and along the low digit.
+    pub fn get_rectangle_counts(&self) -> (usize, usize) {
+        let CellLayout { high_digit_base, low_digit_base } = CellLayout::from_capacity(self.client_count);
+        (high_digit_base.div_ceil(self.high_lanes), low_digit_base.div_ceil(self.low_lanes))
+    }
+
+    /// Returns the client whose mailbox is in `lane` of `rectangle`, which may exceed `client_count`.
+    fn get_client(&self, rectangle: usize, lane: usize) -> usize {
+        let (_, low_count) = self.get_rectangle_counts();
+        let high_digit = rectangle / low_count * self.high_lanes + lane / self.low_lanes;
+        let low_digit = rectangle % low_count * self.low_lanes + lane % self.low_lanes;
+        combine_digits(high_digit, low_digit)
+    }
+
+    /// Returns the rectangle and the lane of the mailbox of `client`.
+    fn locate_client(&self, client: usize) -> (usize, usize) {
+        let (_, low_count) = self.get_rectangle_counts();
+        let (high_digit, low_digit) = split_address(client);
+        let rectangle = high_digit / self.high_lanes * low_count + low_digit / self.low_lanes;
+        (rectangle, high_digit % self.high_lanes * self.low_lanes + low_digit % self.low_lanes)
+    }
+
+    fn count_rectangles(&self) -> usize {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        high_count * low_count
+    }
+
+    pub(super) fn arrange_previous(&self, previous: &PreviousMailboxes) -> PreviousSums {
         let MailboxLayout { lanes, degree, sum_set, .. } = previous.layout;
         let indices = sum_set.get_indices();
         let layout = Layout::new([self.count_rectangles(), self.get_lanes(), indices.len()], lanes, degree);
         let source = previous.find_shares().map(|shares| {
-            let mut source = Tensor::zeros(layout);
-            for index in 0..ids.len() {
-                let (rectangle, lane) = self.locate_mailbox(ids, index);
-                for (tile, &share) in shares.get_share(index).iter().enumerate() {
-                    source.get_plane_mut(tile, rectangle)[lane] = share;
-                }
-            }
-            source
+            Tensor::from_fn(layout, |tile, rectangle, lane| {
+                shares.get_share_at(self.get_client(rectangle, lane)).get(tile).copied().unwrap_or_default()
+            })
         });
         PreviousSums { shares: Shared::new(layout, previous.holders.clone(), source), indices }
     }
 
-    /// Turns each of `digits` into `[(side, b), lane; i]`.
-    fn arrange_digits(&self, ids: &[usize], digits: &[Shared; 2]) -> [Shared; 2] {
-        let side_counts: [usize; 2] = self.get_side_counts().into();
-        [0, 1].map(|index| {
-            let Layout { plane_count, row_count: block_count, .. } = digits[index].get_layout();
+    /// Turns each of `digits` into `[(side, b), lane; i]`. A side is a range of `high_lanes` high digits, or of `low_lanes` low ones.
+    fn arrange_digits(&self, [high, low]: &[Shared; 2]) -> [Shared; 2] {
+        let (high_count, low_count) = self.get_rectangle_counts();
+        let sides = [(high, high_count, self.high_lanes, self.low_lanes), (low, low_count, self.low_lanes, 1)];
+        sides.map(|(digit, side_count, side_length, stride)| {
+            let Layout { plane_count, row_count: block_count, .. } = digit.get_layout();
             let get_source = |plane: usize, lane: usize| {
-                let element = self.find_digits(ids, plane / block_count, lane)?[index];
+                let element = plane / block_count * side_length + lane / stride % side_length;
                 (element < plane_count).then_some((element, plane % block_count))
             };
-            let gather_rows =
-                |digit: &Tensor| digit.gather_rows(side_counts[index] * block_count, self.get_lanes(), get_source);
-            digits[index].as_ref().map(gather_rows)
+            digit.as_ref().map(|digit| digit.gather_rows(side_count * block_count, self.get_lanes(), get_source))
         })
     }
 
@@ -115,10 +181,10 @@ impl Delivery {
         &self,
         session: &mut Session<C>,
         checks: &mut ProductChecks,
-        (ids, Addresses { digits, families }): (&[usize], &Addresses),
+        Addresses { digits, families }: &Addresses,
         (previous, partition): (Option<&PreviousSums>, Option<PreviousSums>),
     ) -> Result<(Shared<Factors>, Option<Shared>), MpcError> {
-        let ([high, low], own_point) = (self.arrange_digits(ids, digits), session.get_own_point());
+        let ([high, low], own_point) = (self.arrange_digits(digits), session.get_own_point());
         let layouts = [high.get_layout(), low.get_layout()];
         let merged_layout = get_merged_layout(layouts).filter(|_| self.is_merged);
         let mut sources = match merged_layout {
@@ -148,10 +214,10 @@ impl Delivery {
                 Some(_) => split_transposition(&results.remove(0), layouts),
                 None => take_array(&mut results),
             };
-            let (high_count, low_count) = self.get_side_counts();
+            let (high_count, low_count) = self.get_rectangle_counts();
             let (tensor, families) = (high.reshape_planes(high_count), families.clone());
             Factors::new(
-                LeftFactor::Powers { tensor, families, row_count: MAILBOX_ELEMENTS, is_paired: self.is_list },
+                LeftFactor::Powers { tensor, families, row_count: MAILBOX_ELEMENTS },
                 low.reshape_planes(low_count),
             )
             .with_addend(addend)
@@ -161,19 +227,19 @@ impl Delivery {
 
     /// Returns the equation that `mailboxes` are `previous`, both `[rectangle, lane; e]`, plus the cells of `addresses`.
     ///
-    /// In a grid, a mailbox's weight is the product of one for each digit, and those of e are the coefficients of one polynomial
-    /// per family. A cell thus adds the product of its two weighted digits and of the sum of those at its locators. The slots
+    /// A mailbox's weight is the product of one for each digit, and those of e are the coefficients of one polynomial per
+    /// family. A cell thus adds the product of its two weighted digits and of the sum of those at its locators. The slots
     /// are in the lanes here, so that inner product is `lanes` times shorter than the one of the factors.
     pub(super) fn build_equation(
         &self,
-        (ids, addresses): (&[usize], &Addresses),
+        addresses: &Addresses,
         (previous, mailboxes): (Option<&PreviousSums>, &Shared),
         own_point: Fp,
         stream: &mut Prf,
     ) -> Equation {
-        let (high_count, _) = self.get_side_counts();
+        let (high_count, low_count) = self.get_rectangle_counts();
         let [high_sides, high_lanes, low_sides, low_lanes, exponents] =
-            &[high_count, self.high_lanes, self.count_rectangles() / high_count, self.low_lanes, MAILBOX_ELEMENTS]
+            &[high_count, self.high_lanes, low_count, self.low_lanes, MAILBOX_ELEMENTS]
                 .map(|count| draw_challenges(stream, count));
         let weights = [&multiply_pairs(high_sides, low_sides), &multiply_pairs(high_lanes, low_lanes), exponents];
         let mut equation = Equation::default();
@@ -192,9 +258,6 @@ impl Delivery {
             |challenge, block, index| values[(challenge, block * column_count + index)],
         );
         let factors = high.as_ref().zip(low.as_ref()).map(|(high, low)| {
-            if self.is_list {
-                return weigh_listed_digits(ids, &multiply_pairs(weights[0], weights[1]), [high, low], &values);
-            }
             let [high, low] =
                 [(high, high_sides, high_lanes), (low, low_sides, low_lanes)].map(|(digit, sides, lanes)| {
                     let weights = multiply_pairs(sides, lanes);
@@ -207,35 +270,42 @@ impl Delivery {
         equation
     }
 
-    /// Returns the mailboxes `ids` of `mailboxes`, `[rectangle, lane; e]`.
-    pub(super) fn extract_mailboxes(&self, ids: &[usize], mailboxes: &Tensor) -> MailboxShares {
+    /// Orders `mailboxes`, `[rectangle, lane; e]`, by client.
+    pub(super) fn extract_mailboxes(&self, mailboxes: &Tensor) -> MailboxShares {
         let Layout { lanes, degree, .. } = mailboxes.get_layout();
-        let layout = MailboxLayout { client_count: ids.len(), lanes, degree, sum_set: SumSet::All };
-        MailboxShares::from_fn(layout, |index, row| {
-            let (rectangle, lane) = self.locate_mailbox(ids, index);
+        let layout = MailboxLayout { client_count: self.client_count, lanes, degree, sum_set: SumSet::All };
+        MailboxShares::from_fn(layout, |client, row| {
+            let (rectangle, lane) = self.locate_client(client);
             mailboxes.get_share(row, rectangle, lane)
         })
     }
 }
 
-/// Returns two factors `[challenge, (term, b); i]`. Their inner product over the terms is the weight of a cell's mailbox, times
-/// `values` and the cell's position, or zero if its recipient is not among `ids`. A term has the mailboxes of one high digit.
-fn weigh_listed_digits(ids: &[usize], weights: &Matrix, [high, low]: [&Tensor; 2], values: &Tensor) -> [Tensor; 2] {
-    let Layout { plane_count: low_base, row_count: block_count, .. } = low.get_layout();
-    let mut terms = BTreeMap::<usize, Vec<Option<usize>>>::new();
-    for (index, (high_digit, low_digit)) in ids.iter().map(|&id| split_address(id)).enumerate() {
-        let indices = terms.entry(high_digit).or_insert_with(|| vec![None; low_base]);
-        indices.get_mut(low_digit).into_iter().for_each(|entry| *entry = Some(index));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_client_has_its_own_lane() {
+        for (client_count, max_lanes) in
+            [1, 2, 17, 300, 5000].into_iter().flat_map(|count| [1, 2, 9, 75].map(|lanes| (count, lanes)))
+        {
+            let delivery = Delivery::choose(
+                DeliveryInputs {
+                    client_count,
+                    digits: Layout::new([1, 256, 1], 1, 1),
+                    previous: None,
+                    allows_merging: true,
+                },
+                Lanes { product: max_lanes, check: 1, body: max_lanes, mailbox: max_lanes },
+            );
+            let (high_count, low_count) = delivery.get_rectangle_counts();
+            assert!(delivery.get_lanes() <= max_lanes);
+            for client in 0..client_count {
+                let (rectangle, lane) = delivery.locate_client(client);
+                assert!(rectangle < high_count * low_count && lane < delivery.get_lanes());
+                assert_eq!(delivery.get_client(rectangle, lane), client);
+            }
+        }
     }
-    let compute_term = |high_digit: usize, indices: &[Option<usize>]| {
-        let get_source = |_, block| (high_digit < high.get_layout().plane_count).then_some((high_digit, block));
-        let left = high.gather_rows(CHALLENGE_COUNT, block_count, get_source).multiply_elements(values);
-        [left, combine_planes(low, &gather_weights(weights, low_base, |low_digit| indices[low_digit]))]
-    };
-    let terms = Vec::from_iter(terms.iter().map(|(&high_digit, indices)| compute_term(high_digit, indices)));
-    [0, 1].map(|side| {
-        let mut factor = Tensor::zeros(Layout { row_count: terms.len() * block_count, ..terms[0][side].get_layout() });
-        terms.iter().enumerate().for_each(|(index, term)| factor.write_block(0, index * block_count, &term[side]));
-        factor
-    })
 }

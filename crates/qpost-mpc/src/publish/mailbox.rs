@@ -1,6 +1,7 @@
 //! The mailboxes, as servers store them between rounds.
 
 use qpost_field::{Elements, Fp, add_scaled};
+use qpost_protocol::ClientId;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,11 @@ impl MailboxLayout {
             SumSet::Partitions(_) => Self { sum_set: SumSet::All, ..self },
             _ => self,
         }
+    }
+
+    /// Returns whether shares with this layout can be added to those with `layout`, which may have further mailboxes.
+    pub fn is_addable_to(self, layout: Self) -> bool {
+        self.client_count <= layout.client_count && Self { client_count: layout.client_count, ..self } == layout
     }
 
     /// Returns `[1, sharing; lane]`.
@@ -84,9 +90,9 @@ impl MailboxShares {
         Self { layout, shares: Vec::from_iter(shares).into() }
     }
 
-    /// Adds `factor` times `other`, which has the same layout.
+    /// Adds `factor` times `other`, whose layout must be [addable](MailboxLayout::is_addable_to) to that of these shares.
     pub(super) fn add_shares(&mut self, factor: Fp, other: &Self) {
-        add_scaled(&mut self.shares.0, factor, &other.shares);
+        add_scaled(&mut self.shares.0[..other.shares.len()], factor, &other.shares);
     }
 
     /// Returns the shares of the partition with `index`, if the layout has [`SumSet::Partitions`] with that one.
@@ -94,7 +100,7 @@ impl MailboxShares {
         matches!(self.layout.sum_set, SumSet::Partitions(count) if index < count).then(|| {
             let layout = self.layout.get_total_layout();
             let first_row = usize::from(index) * layout.get_row_count();
-            Self::from_fn(layout, |client, row| self.get_share(client)[first_row + row])
+            Self::from_fn(layout, |client, row| self.get_share_at(client)[first_row + row])
         })
     }
 
@@ -105,7 +111,7 @@ impl MailboxShares {
             return self;
         }
         let row_count = layout.get_row_count();
-        Self::from_fn(layout, |client, row| self.get_share(client)[row..].iter().step_by(row_count).copied().sum())
+        Self::from_fn(layout, |client, row| self.get_share_at(client)[row..].iter().step_by(row_count).copied().sum())
     }
 
     /// Returns the layout.
@@ -113,31 +119,25 @@ impl MailboxShares {
         self.layout
     }
 
-    /// Returns one share for each row of the mailbox with `index`, or none if there are fewer mailboxes. The mailboxes are in
-    /// ascending order of identifier.
-    pub fn get_share(&self, index: usize) -> &[Fp] {
-        self.shares.chunks_exact(self.layout.get_row_count()).nth(index).unwrap_or_default()
+    /// Returns one share for each row of the mailbox of `client`, or none if it has no mailbox.
+    pub fn get_share(&self, client: ClientId) -> &[Fp] {
+        self.get_share_at(client.0 as usize)
     }
 
-    /// Returns the shares of a reply with `sum_set`, whose sums are a prefix of those of the layout, from the mailbox with `index`.
-    /// A client that was admitted after the commit has no index, and an empty mailbox.
-    pub fn compute_reply_share(&self, index: Option<usize>, sum_set: SumSet) -> Vec<Fp> {
-        let mut share = index.map_or(Vec::new(), |index| self.get_share(index).to_vec());
+    /// Returns the shares of a reply to `client` with `sum_set`, whose sums are a prefix of those of the layout. A mailbox that
+    /// was added after the commit is empty.
+    pub fn compute_reply_share(&self, client: ClientId, sum_set: SumSet) -> Vec<Fp> {
+        let mut share = self.get_share(client).to_vec();
         share.resize(sum_set.count_rows(self.layout.lanes), Fp::ZERO);
         share
     }
 
-    /// Returns the shares of the mailbox with each of `indices`, or else of an empty one.
-    pub(super) fn gather_mailboxes(&self, indices: &[Option<usize>]) -> Self {
-        let shares = indices.iter().flat_map(|&index| self.compute_reply_share(index, self.layout.sum_set));
-        Self {
-            layout: MailboxLayout { client_count: indices.len(), ..self.layout },
-            shares: Vec::from_iter(shares).into(),
-        }
-    }
-
     pub(super) fn get_elements(&self) -> &[Fp] {
         &self.shares
+    }
+
+    pub(super) fn get_share_at(&self, index: usize) -> &[Fp] {
+        self.shares.chunks_exact(self.layout.get_row_count()).nth(index).unwrap_or_default()
     }
 }
 
@@ -163,7 +163,7 @@ mod tests {
             let is_valid = [627, 1254].contains(&lanes) && client_count < 4 && client_count * 1254 / lanes == share_count;
             prop_assert_eq!(decoded.is_ok(), is_valid);
             if let Ok(shares) = decoded {
-                prop_assert!(shares.get_share(client_count).is_empty());
+                prop_assert!(shares.get_share(ClientId(client_count as u32)).is_empty());
             }
         }
     }

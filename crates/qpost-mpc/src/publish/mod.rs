@@ -1,6 +1,5 @@
 //! The results of a round: the shuffled bodies and the entries, which become rows of the dropbox, and the updated mailboxes.
 
-mod arrangement;
 mod authentication;
 mod deliver;
 mod entries;
@@ -15,15 +14,13 @@ use qpost_field::{Elements, Fp, Prf};
 use qpost_protocol::mailbox::SumSet;
 use qpost_protocol::parameters::{BODY_ELEMENTS, get_degree};
 use qpost_protocol::table::CommitLines;
-use qpost_protocol::{ClientSet, Digest, ServerSet};
+use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::arrangement::{Delivery, DeliveryInputs};
 pub use self::authentication::{RoundTags, are_tags_needed, recover_mailboxes, recover_rows};
 use self::authentication::{TagKeys, request_keys};
-pub(crate) use self::deliver::Addresses;
 pub use self::deliver::PreviousMailboxes;
-use self::deliver::list_indices;
+pub(crate) use self::deliver::{Addresses, Delivery, DeliveryInputs};
 use self::entries::ENTRY_PLANES;
 pub(crate) use self::entries::{assemble_bodies, replace_tags};
 pub use self::mailbox::{MailboxLayout, MailboxShares};
@@ -43,10 +40,8 @@ pub struct Destination {
     /// Whether the holders of `mailboxes` add to their shares, if the lanes allow it. That saves their reshare, but no other
     /// server gets shares of the round.
     pub keeps_mailboxes: bool,
-    /// The identifiers that a cell can address are below it.
+    /// The number of mailboxes after the round.
     pub client_capacity: usize,
-    /// Those that have a mailbox after the round. A cell for another one is published, and reaches no mailbox.
-    pub clients: ClientSet,
     /// The partition that also gets the cells, if the mailboxes have partitions.
     pub partition: Option<PreviousPartition>,
     /// The number of the first new dropbox row.
@@ -65,7 +60,6 @@ impl Destination {
             previous,
             self.keeps_mailboxes,
             self.client_capacity,
-            &self.clients,
             self.first_row,
             self.first_line,
         ));
@@ -74,7 +68,6 @@ impl Destination {
             let sums = partition.map(|sums| (sums.layout, &sums.holders));
             session.extend_transcript(&("partition", sums, reshare_policy));
         }
-        require_argument(!self.clients.is_empty(), "clients is empty")?;
         let is_valid_total = |layout: MailboxLayout| layout.is_valid() && layout.get_total_layout() == layout;
         require_argument(
             previous.is_none_or(|(layout, _)| is_valid_total(layout)),
@@ -87,7 +80,7 @@ impl Destination {
 
     /// Returns the layout of the new mailboxes.
     fn get_mailbox_layout(&self, threshold: usize, lanes: usize) -> MailboxLayout {
-        let (client_count, degree) = (self.clients.len(), get_degree(threshold, lanes));
+        let (client_count, degree) = (self.client_capacity, get_degree(threshold, lanes));
         MailboxLayout { client_count, lanes, degree, sum_set: SumSet::All }
     }
 
@@ -189,19 +182,15 @@ pub(crate) async fn deliver_cells<C: Channel>(
     lanes: Lanes,
     (mut stage, element_count, others): (SecondStage, usize, Vec<Shared>),
     addresses: Addresses,
-    mut destination: Destination,
+    destination: Destination,
     assemble_bodies: impl FnOnce(Shared, Vec<Shared>) -> (Shared, CommitLines),
 ) -> Result<RoundOutput, MpcError> {
     let mut checks = std::mem::take(&mut stage.checks);
-    let ids = &list_indices(&destination.clients)[..];
-    let partition = destination.partition.iter_mut().flat_map(|partition| &mut partition.sums);
-    partition.chain(&mut destination.mailboxes).for_each(|sums| sums.select_clients(&destination.clients));
     let is_kept = destination.find_kept_mailboxes(session.config.threshold, lanes.mailbox).is_some();
     let reshared = destination.mailboxes.as_ref().filter(|_| !is_kept);
     let digits = addresses.digits.each_ref().map(Shared::get_layout);
     let inputs = DeliveryInputs {
-        client_count: ids.len(),
-        id_end: ids.last().map_or(0, |id| id + 1),
+        client_count: destination.client_capacity,
         digits: digits[0],
         previous: reshared.map(|mailboxes| mailboxes.layout),
         allows_merging: !session.config.is_robust && get_merged_layout(digits).is_some(),
@@ -214,9 +203,9 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let partition = destination.partition.as_ref().and_then(|partition| partition.sums.as_ref());
     let [previous, partition_sums] =
         [reshared, partition.filter(|_| partition_update == Some(PartitionUpdate::Reshared))]
-            .map(|sums| sums.map(|sums| delivery.arrange_previous(ids, sums)));
+            .map(|sums| sums.map(|sums| delivery.arrange_previous(sums)));
     let (factors, difference) =
-        delivery.factor_mailboxes(session, &mut checks, (ids, &addresses), (previous.as_ref(), partition_sums)).await?;
+        delivery.factor_mailboxes(session, &mut checks, &addresses, (previous.as_ref(), partition_sums)).await?;
 
     // Both results are products with the same dealers, so they share a layer.
     let (elements, body_lanes) = (0..element_count, balance_lanes(stage.cells.get_layout().row_count, lanes.body));
@@ -238,12 +227,7 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let own_point = session.get_own_point();
     let build_equation = |results: &[Shared], stream: &mut Prf| {
         let mut equation = build_product_equation(&products[..1], results, stream);
-        equation.add_equation(delivery.build_equation(
-            (ids, &addresses),
-            (previous.as_ref(), &results[1]),
-            own_point,
-            stream,
-        ));
+        equation.add_equation(delivery.build_equation(&addresses, (previous.as_ref(), &results[1]), own_point, stream));
         equation
     };
     destination.require_holders(session, [body_lanes, lanes.mailbox]);
@@ -257,10 +241,10 @@ pub(crate) async fn deliver_cells<C: Channel>(
     let (bodies, lines) = assemble_bodies(stage.extract_elements(bodies, &elements), others);
     let body_layout = BodyLayout::from_tensor_layout(bodies.get_layout(), lines);
     let (mut mailboxes, mut non_holders) =
-        (mailboxes.map(|sums| delivery.extract_mailboxes(ids, &sums)), ServerSet::default());
+        (mailboxes.map(|sums| delivery.extract_mailboxes(&sums)), ServerSet::default());
     let reshared_partition = difference.map(|difference| {
         difference.zip(mailboxes.as_ref()).map(|(difference, addend)| {
-            let mut sums = delivery.extract_mailboxes(ids, &difference);
+            let mut sums = delivery.extract_mailboxes(&difference);
             sums.add_shares(Fp::ONE, addend);
             sums
         })

@@ -43,7 +43,7 @@ impl PreviousPartition {
     /// Returns the update in a round that turns the `previous` total, or zeros, into one with `layout`.
     pub(super) fn choose_update(&self, previous: Option<MailboxLayout>, layout: MailboxLayout) -> PartitionUpdate {
         let mut layouts = self.sums.iter().map(|sums| sums.layout).chain(previous);
-        let is_addable = layouts.all(|other| other == layout);
+        let is_addable = layouts.all(|other| other.is_addable_to(layout));
         match (self.sums.as_ref().map_or(ResharePolicy::Never, |_| self.reshare_policy), is_addable) {
             (ResharePolicy::Always, _) | (ResharePolicy::IfLayoutDiffers, false) => PartitionUpdate::Reshared,
             (_, true) => PartitionUpdate::Added,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qpost_protocol::cell::build_cell;
 use qpost_protocol::mailbox::{MAILBOX_ELEMENTS, SumSet, decode_cells, decode_senders};
 use qpost_protocol::parameters::BODY_ELEMENTS;
-use qpost_protocol::{ClientId, ClientSet, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -31,11 +31,6 @@ const RESHARES: [(Step, usize); 7] = [
     (Step::Results, 0),
     (Step::Results, 1),
 ];
-
-thread_local! {
-    /// Whether so few clients have a mailbox that the delivery is a list.
-    static IS_SPARSE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
 
 /// Every run of dealers includes one of them, and one is among the lowest, from which the result is interpolated.
 fn list_byzantine_servers() -> ServerSet {
@@ -97,9 +92,7 @@ async fn deliver_with_lanes(
             PreparedShuffle { id: preparation.get_id(), holders: servers.clone(), shares: Some(preparation) };
         let layout = MailboxLayout { client_count: CLIENT_COUNT, lanes: LANES.mailbox, degree, sum_set: SumSet::All };
         let shares = MailboxShares::new(layout, vec![Fp::ZERO; CLIENT_COUNT * layout.get_row_count()].into());
-        let clients = ClientSet::from_iter((0..CLIENT_COUNT as u32).map(ClientId));
-        let create_zeros =
-            || PreviousMailboxes { layout, clients: clients.clone(), holders: servers.clone(), shares: shares.clone() };
+        let create_zeros = || PreviousMailboxes { layout, holders: servers.clone(), shares: shares.clone() };
         let mailboxes = has_mailboxes.then(create_zeros);
         let partition = reshares_partition
             .then(|| PreviousPartition { sums: Some(create_zeros()), reshare_policy: ResharePolicy::Always });
@@ -107,7 +100,6 @@ async fn deliver_with_lanes(
             mailboxes,
             keeps_mailboxes: false,
             client_capacity: CLIENT_COUNT,
-            clients: clients.iter().filter(|client| !IS_SPARSE.get() || client.0 < 9 || client.0 == 59).collect(),
             partition,
             first_row: 0,
             first_line: 0,
@@ -122,10 +114,7 @@ async fn deliver_with_lanes(
 #[tokio::test(start_paused = true)]
 async fn wrong_value_in_any_deferred_reshare_fails_the_attempt_and_accuses_only_its_dealers() {
     let preparations = create_preparations().await;
-    for (is_sparse, (step, index)) in
-        [false, true].into_iter().flat_map(|is_sparse| RESHARES.map(|each| (is_sparse, each)))
-    {
-        IS_SPARSE.set(is_sparse);
+    for (step, index) in RESHARES {
         INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step, index }));
         let mut network = MemoryNetwork::new(1);
         let results = deliver_cells(&mut network, &preparations, false).await;
@@ -141,7 +130,7 @@ async fn wrong_value_in_any_deferred_reshare_fails_the_attempt_and_accuses_only_
 async fn syndromes_remove_the_dealers_of_wrong_values_in_either_transposition_of_the_partition() {
     let preparations = create_preparations().await;
     let open_mailbox = |results: BTreeMap<_, Result<MailboxShares, _>>| {
-        let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(0).to_vec())).collect();
+        let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(ClientId(0)).to_vec())).collect();
         reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap()
     };
     let expected =
@@ -157,23 +146,9 @@ async fn syndromes_remove_the_dealers_of_wrong_values_in_either_transposition_of
 
 #[tokio::test(start_paused = true)]
 async fn robust_session_delivers_despite_wrong_values_in_any_product() {
-    assert_robust_delivery().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn robust_session_delivers_to_a_list_despite_wrong_values_in_any_product() {
-    let digits = Layout::new([1, 5, 12], 4, THRESHOLD + 3);
-    let inputs =
-        DeliveryInputs { client_count: 10, id_end: CLIENT_COUNT, digits, previous: None, allows_merging: false };
-    assert!(Delivery::choose(inputs, LANES).is_list);
-    IS_SPARSE.set(true);
-    assert_robust_delivery().await;
-}
-
-async fn assert_robust_delivery() {
     let preparations = create_preparations().await;
     let open_mailbox = |results: BTreeMap<_, Result<MailboxShares, _>>| {
-        let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(8).to_vec())).collect();
+        let shares = results.into_iter().map(|(id, own)| (id, own.unwrap().get_share(ClientId(8)).to_vec())).collect();
         reconstruct_elements(&shares, LANES.mailbox, THRESHOLD + LANES.mailbox - 1).unwrap()
     };
     let create_network = || {
@@ -197,11 +172,9 @@ async fn assert_robust_delivery() {
 #[tokio::test(start_paused = true)]
 async fn error_in_a_weighted_digit_reveals_dummies_only_without_the_secret_factors() {
     let preparations = create_preparations().await;
-    let cases = [(Step::FirstStage, 1, true), (Step::Addresses, 0, true), (Step::Addresses, 0, false)];
-    for (is_sparse, (step, index, has_secret_factors)) in
-        [false, true].into_iter().flat_map(|is_sparse| cases.map(|case| (is_sparse, case)))
+    for (step, index, has_secret_factors) in
+        [(Step::FirstStage, 1, true), (Step::Addresses, 0, true), (Step::Addresses, 0, false)]
     {
-        IS_SPARSE.set(is_sparse);
         INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step, index }));
         HAS_SECRET_FACTORS.set(has_secret_factors);
         let open_test = async |are_dummies| {
@@ -225,13 +198,7 @@ async fn error_in_a_weighted_digit_reveals_dummies_only_without_the_secret_facto
 async fn wrong_value_of_merged_digits_reveals_a_random_value_and_accuses_only_its_dealers() {
     let (preparations, lanes) = (create_preparations().await, Lanes { product: 5, ..LANES });
     let digits = Layout::new([1, 5, 12], 4, THRESHOLD + 3);
-    let inputs = DeliveryInputs {
-        client_count: CLIENT_COUNT,
-        id_end: CLIENT_COUNT,
-        digits,
-        previous: None,
-        allows_merging: true,
-    };
+    let inputs = DeliveryInputs { client_count: CLIENT_COUNT, digits, previous: None, allows_merging: true };
     assert!(Delivery::choose(inputs, lanes).is_merged);
     for are_dummies in [false, true] {
         INJECTED_ERROR.set(Some(InjectedError { dealers: list_byzantine_servers(), step: Step::Addresses, index: 0 }));

@@ -246,18 +246,3 @@ async fn kept_mailboxes_stay_with_their_holders_until_a_reshare_or_a_change_of_l
     }
     assert!(address_bytes[1] > 3 * address_bytes[0], "{address_bytes:?}");
 }
-
-/// A third of the cells go to client 899. The others go to random identifiers, most of which have no mailbox.
-#[tokio::test(start_paused = true)]
-async fn mailboxes_of_sparse_clients_keep_their_cells_while_clients_are_admitted() {
-    for (server_count, is_robust) in [(10, false), (20, false), (20, true)] {
-        let mut world = World::new(server_count, 900, 5);
-        world.network.set_configuration(move |config| config.is_robust = is_robust);
-        for (step, keeps_mailboxes) in [(100, false), (100, true), (50, true), (10, false), (2, false), (100, false)] {
-            world.admitted = Some((0..900).rev().step_by(step).map(ClientId).collect());
-            world.keeps_mailboxes = keeps_mailboxes;
-            world.run_round(30, 27).await;
-            assert!(world.delivered.contains_key(&ClientId(899)));
-        }
-    }
-}

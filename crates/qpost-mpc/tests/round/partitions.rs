@@ -57,7 +57,7 @@ async fn partition_has_the_cells_of_exactly_the_rounds_that_do_not_omit_them() {
                 create_servers(holders),
                 "round is {round}"
             );
-            verify_mailboxes(&world.partition, &world.list_clients(), &expected);
+            verify_mailboxes(&world.partition, world.parameters.client_capacity, &expected);
         }
     }
 }

@@ -44,7 +44,7 @@ async fn mailbox_sharings_have_full_degree() {
     world.run_round(0, 0).await;
     let layout = world.mailboxes[&get_server(0)].get_layout();
     assert_eq!(layout.degree, world.threshold + layout.lanes - 1);
-    let shares = world.mailboxes.iter().map(|(&id, own)| (id, own.get_share(0)[..1].to_vec())).collect();
+    let shares = world.mailboxes.iter().map(|(&id, own)| (id, own.get_share(ClientId(0))[..1].to_vec())).collect();
     assert_eq!(reconstruct_elements(&shares, layout.lanes, layout.degree), Some(vec![Fp::ZERO; layout.lanes]));
     assert_eq!(reconstruct_elements(&shares, layout.lanes, layout.degree - 1), None);
 }
@@ -60,12 +60,8 @@ async fn empty_round_refreshes_every_share_of_kept_mailboxes() {
     for (client, row) in
         (0..9).map(ClientId).flat_map(|client| (0..layout.get_row_count()).map(move |row| (client, row)))
     {
-        let get_difference = |id| {
-            vec![
-                world.mailboxes[&id].get_share(client.0 as usize)[row]
-                    - previous[&id].get_share(client.0 as usize)[row],
-            ]
-        };
+        let get_difference =
+            |id| vec![world.mailboxes[&id].get_share(client)[row] - previous[&id].get_share(client)[row]];
         let differences = world.servers.iter().map(|id| (id, get_difference(id))).collect();
         assert_eq!(reconstruct_elements(&differences, layout.lanes, layout.degree), Some(vec![Fp::ZERO; layout.lanes]));
         assert_eq!(reconstruct_elements(&differences, layout.lanes, layout.degree - 1), None);

@@ -17,7 +17,7 @@ use qpost_protocol::mailbox::{CellTerm, MAILBOX_ELEMENTS, SumSet, add_cells};
 use qpost_protocol::parameters::*;
 use qpost_protocol::position::Position;
 use qpost_protocol::table::{CIPHERTEXT_ELEMENTS, MASK_INDEX, TAG_INDEX};
-use qpost_protocol::{ClientId, ClientSet, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ClientId, ServerId, ServerSet, SubmissionId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -96,10 +96,6 @@ pub struct World {
     pub code: Code,
     pub rng: ChaCha20Rng,
     pub mailboxes: BTreeMap<ServerId, MailboxShares>,
-    /// The clients that have a mailbox after the next round, or `None` for all.
-    pub admitted: Option<ClientSet>,
-    /// Those of `mailboxes`, or `None` if their identifiers are their indices.
-    stored_clients: Option<ClientSet>,
     pub keeps_mailboxes: bool,
     /// The shares of the partition to which rounds deliver. It is zero without any.
     pub partition: BTreeMap<ServerId, MailboxShares>,
@@ -123,8 +119,6 @@ impl World {
             parameters,
             rng: ChaCha20Rng::seed_from_u64(seed),
             mailboxes: BTreeMap::new(),
-            admitted: None,
-            stored_clients: None,
             keeps_mailboxes: false,
             partition: BTreeMap::new(),
             reshare_policy: None,
@@ -244,30 +238,21 @@ impl World {
             .await
     }
 
-    pub fn list_clients(&self) -> ClientSet {
-        self.admitted.clone().unwrap_or_else(|| (0..self.parameters.client_capacity as u32).map(ClientId).collect())
-    }
-
     pub fn build_destination_factory(&self) -> impl Fn(ServerId) -> Destination + use<> {
         let (all, client_capacity, first_row, first_line) =
             (self.mailboxes.clone(), self.parameters.client_capacity, self.row_count, self.line_count);
         let (keeps_mailboxes, partition, reshare_policy) =
             (self.keeps_mailboxes, self.partition.clone(), self.reshare_policy);
-        let (clients, stored_clients) = (self.list_clients(), self.stored_clients.clone());
         move |own_id| {
             let [mailboxes, sums] = [&all, &partition].map(|all| {
                 let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
-                let layout = all.values().next()?.get_layout();
-                let clients =
-                    stored_clients.clone().unwrap_or_else(|| (0..layout.client_count as u32).map(ClientId).collect());
-                Some(PreviousMailboxes { layout, clients, holders, shares })
+                all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares })
             });
             let partition = reshare_policy.map(|reshare_policy| PreviousPartition { sums, reshare_policy });
             Destination {
                 mailboxes,
                 keeps_mailboxes,
                 client_capacity,
-                clients: clients.clone(),
                 partition,
                 first_row,
                 first_line,
@@ -342,10 +327,7 @@ impl World {
         self.line_count += u64::from(layout.lines.line_count);
         self.mailboxes =
             shuffled.iter().filter_map(|(&id, (own, _))| Some((id, own.shares.clone()?.mailboxes))).collect();
-        let clients = self.list_clients();
-        self.delivered.retain(|&client, _| clients.contains(client));
-        self.stored_clients = self.admitted.clone();
-        verify_mailboxes(&self.mailboxes, &clients, &self.delivered);
+        verify_mailboxes(&self.mailboxes, self.parameters.client_capacity, &self.delivered);
         indices
     }
 
@@ -370,25 +352,26 @@ impl World {
     }
 }
 
-/// Asserts that the stored `shares` and the replies from them have the mailboxes of `clients`, which are zero unless `expected` has them.
+/// Asserts that the stored `shares` and the replies from them have `client_count` mailboxes, which are zero unless `expected` has them.
 pub fn verify_mailboxes(
     shares: &BTreeMap<ServerId, MailboxShares>,
-    clients: &ClientSet,
+    client_count: usize,
     expected: &BTreeMap<ClientId, Vec<Fp>>,
 ) {
     let layout = shares.values().next().expect("the mailboxes have holders").get_layout();
-    let open_mailboxes = |get_share: &dyn Fn(&MailboxShares, usize) -> Vec<Fp>| {
-        let get_shares = |own| (0..layout.client_count).flat_map(|index| get_share(own, index)).collect();
+    let clients = (0..client_count as u32).map(ClientId);
+    let open_mailboxes = |get_share: &dyn Fn(&MailboxShares, ClientId) -> Vec<Fp>| {
+        let get_shares = |own| clients.clone().flat_map(|client| get_share(own, client)).collect();
         let shares = shares.iter().map(|(&id, own)| (id, get_shares(own))).collect();
         let elements =
             reconstruct_elements(&shares, layout.lanes, layout.degree).expect("mailbox shares are consistent");
         let mailboxes = elements.chunks(SumSet::All.count_rows(layout.lanes) * layout.lanes);
         Vec::from_iter(mailboxes.map(|sums| sums[..MAILBOX_ELEMENTS].to_vec()))
     };
-    let stored = open_mailboxes(&|own, index| own.get_share(index).to_vec());
-    let replies = open_mailboxes(&|own, index| own.compute_reply_share(Some(index), SumSet::All));
-    assert_eq!(stored.len(), clients.len());
-    for ((client, stored), reply) in clients.iter().zip(stored).zip(replies) {
+    let stored = open_mailboxes(&|own, client| own.get_share(client).to_vec());
+    let replies = open_mailboxes(&|own, client| own.compute_reply_share(client, SumSet::All));
+    assert_eq!(stored.len(), client_count);
+    for ((client, stored), reply) in clients.zip(stored).zip(replies) {
         let expected = expected.get(&client).cloned().unwrap_or(vec![Fp::ZERO; MAILBOX_ELEMENTS]);
         assert!(stored == expected && reply == expected, "the mailbox of client {client} is wrong");
     }

@@ -17,8 +17,6 @@ pub enum ManifestFault {
     IncompatibleHeight { height: u64, own_height: u64 },
     #[error("it names server {0}, which is outside the membership")]
     NotMember(ServerId),
-    #[error("it has mailboxes for {length} admissions, and this server's directory had {own_length}")]
-    WrongDirectoryLength { length: usize, own_length: usize },
     #[error("it names epoch {0}, which is not open")]
     ClosedEpoch(u64),
     #[error("it has no selection for group {0}")]

@@ -15,7 +15,6 @@ use super::closing::EpochRelease;
 use super::exclusions::Accusation;
 use super::holders::RowReport;
 use super::joint_joins::JoinRequest;
-use super::mailboxes::MailboxSet;
 use super::partitions::PartitionTurn;
 use super::reencoding::EncodingReport;
 
@@ -92,10 +91,7 @@ pub struct Action {
     pub result: RoundResult,
     /// The cell identifier of each accepted submission, in ascending order of submission. Those that exceed a block are omitted.
     pub cell_ids: Vec<Fp>,
-    /// The mailboxes of the result, or `None` before protocol version 6.
-    #[serde(skip)]
-    pub mailbox_set: Option<MailboxSet>,
-    /// What the attempt did to a partition, if the mailboxes have partitions.
+    /// What the attempt did to a partition, if the mailboxes have partitions. A block carries it in the action's variant.
     #[serde(skip)]
     pub partition_turn: Option<PartitionTurn>,
 }
@@ -123,19 +119,12 @@ pub struct RoundResult {
     pub non_holders: ServerSet,
 }
 
-/// The fields that protocol version 6 adds to an action. A block carries them in the action's variant.
-type ActionExtension = (Option<MailboxSet>, Option<PartitionTurn>);
-
 impl Action {
-    pub(super) fn find_extension(&self) -> Option<ActionExtension> {
-        Some((self.mailbox_set, self.partition_turn)).filter(|&extension| extension != (None, None))
-    }
-
     /// Returns the hash that holders announce.
     pub fn compute_digest(&self) -> Digest {
-        match self.find_extension() {
+        match &self.partition_turn {
             None => hash_value("action", self),
-            Some(extension) => hash_value("action 6", &(self, extension)),
+            Some(turn) => hash_value("action 6", &(self, turn)),
         }
     }
 }
@@ -146,20 +135,20 @@ mod versioned_action {
 
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{Action, ActionExtension};
+    use super::{Action, PartitionTurn};
 
     #[derive(Serialize, Deserialize)]
     enum EncodedAction<'a> {
         None,
         V5(Cow<'a, Action>),
-        V6(Cow<'a, Action>, ActionExtension),
+        V6(Cow<'a, Action>, PartitionTurn),
     }
 
     pub fn serialize<S: Serializer>(action: &Option<Action>, serializer: S) -> Result<S::Ok, S::Error> {
-        let encoded = match action.as_ref().map(|action| (Cow::Borrowed(action), action.find_extension())) {
+        let encoded = match action.as_ref().map(|action| (Cow::Borrowed(action), action.partition_turn)) {
             None => EncodedAction::None,
             Some((action, None)) => EncodedAction::V5(action),
-            Some((action, Some(extension))) => EncodedAction::V6(action, extension),
+            Some((action, Some(turn))) => EncodedAction::V6(action, turn),
         };
         encoded.serialize(serializer)
     }
@@ -168,9 +157,7 @@ mod versioned_action {
         Ok(match EncodedAction::deserialize(deserializer)? {
             EncodedAction::None => None,
             EncodedAction::V5(action) => Some(action.into_owned()),
-            EncodedAction::V6(action, (mailbox_set, partition_turn)) => {
-                Some(Action { mailbox_set, partition_turn, ..action.into_owned() })
-            }
+            EncodedAction::V6(action, turn) => Some(Action { partition_turn: Some(turn), ..action.into_owned() }),
         })
     }
 }

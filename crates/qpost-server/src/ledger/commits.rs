@@ -129,7 +129,7 @@ impl LedgerState {
         self.prune_departed_servers();
         self.advance_reencoding();
         self.adapt_codes();
-        self.record_mailboxes(action);
+        self.record_partition_turn(action);
         self.record_commit(action);
     }
 

@@ -121,18 +121,14 @@ pub struct MailboxReset {
 }
 
 impl LedgerState {
-    /// Returns the exclusive bound of the identifiers whose joins a restart may have discarded. Early releases recorded none.
-    pub(super) fn get_discarded_id_end(&self) -> u32 {
-        let reset = self.restarts.mailbox_reset;
-        if reset.generation == self.get_lineage() { reset.discarded_id_end } else { u32::MAX }
-    }
-
     /// Records `restart` before it starts `lineage`.
     pub(super) fn record_mailbox_reset(&mut self, restart: &RestartOrder, lineage: Lineage) {
         // Abandoned blocks may have admitted the identifiers below this.
         let client_count = restart.invitation_extension.as_ref().map_or(0, |&(.., client_count)| client_count);
         let mut reset = self.restarts.mailbox_reset;
-        reset.discarded_id_end = self.get_discarded_id_end();
+        if reset.generation != self.chain.get_position().generation {
+            reset.discarded_id_end = u32::MAX;
+        }
         if restart.are_mailboxes_reset {
             (reset.row, reset.first_new_id) = (self.rows.end, reset.discarded_id_end);
             reset.directory_length = self.directory.get_length();

@@ -9,7 +9,6 @@ use qpost_protocol::mailbox::{PARTITION_COUNT, PartitionId, SumSet, get_partitio
 use serde::{Deserialize, Serialize};
 
 use super::block::Action;
-use super::mailboxes::MailboxSet;
 use super::state::LedgerState;
 
 /// The missed turns in a row that erase a partition. A Byzantine leader can cause one, so a few must not suffice.
@@ -32,7 +31,6 @@ pub struct Partition {
     /// The digest of that commit, under which holders store their shares.
     pub digest: Digest,
     pub layout: MailboxLayout,
-    pub mailbox_set: MailboxSet,
     /// The latest turns in a row that have omitted their cells, or have left it with few holders.
     missed_turn_count: u8,
     /// Whether its latest turn has left it under a lower threshold than the ledger's.
@@ -46,14 +44,13 @@ impl LedgerState {
     /// Returns the partitions. A commit of protocol version 5 has stored all of them in its result.
     pub fn list_partitions(&self) -> Partitions {
         let Some(committed) = &self.committed else { return Partitions::default() };
-        let SumSet::Partitions(count) = committed.mailbox_layout.sum_set else { return self.mailboxes.partitions };
+        let SumSet::Partitions(count) = committed.mailbox_layout.sum_set else { return *self.partitions };
         std::array::from_fn(|index| {
             (index < count.into()).then_some(Partition {
                 id: PartitionId { index: index as u8, first_stage: 0 },
                 stage: committed.stage,
                 digest: committed.digest,
                 layout: committed.mailbox_layout.get_total_layout(),
-                mailbox_set: self.get_mailbox_set(),
                 missed_turn_count: 0,
                 has_lower_threshold: false,
             })
@@ -75,9 +72,6 @@ impl LedgerState {
                 stage,
                 digest: action.compute_digest(),
                 layout: action.result.mailbox_layout,
-                mailbox_set: action
-                    .mailbox_set
-                    .unwrap_or(MailboxSet::from_id_end(action.result.mailbox_layout.client_count)),
                 missed_turn_count: 0,
                 has_lower_threshold: false,
             },
@@ -97,13 +91,13 @@ impl LedgerState {
         (partition.missed_turn_count < MAX_MISSED_TURNS && !keeps_lower_threshold).then_some(partition)
     }
 
-    /// Returns the partitions after `action`. One without a turn erases them all.
-    pub(super) fn advance_partitions(&self, action: &Action) -> Partitions {
+    /// Applies `action` to the partitions, before it becomes the latest commit. An action without a turn erases them all.
+    pub(super) fn record_partition_turn(&mut self, action: &Action) {
         let mut partitions = Partitions::default();
         if let Some(turn) = action.partition_turn {
             partitions = self.list_partitions();
             partitions[usize::from(get_partition_index(self.stage))] = self.advance_partition(action, turn);
         }
-        partitions
+        *self.partitions = partitions;
     }
 }

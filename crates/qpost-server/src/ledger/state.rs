@@ -31,8 +31,8 @@ use super::epochs::{Epochs, build_epoch};
 use super::exclusions::Exclusions;
 use super::floor::MemberPeak;
 use super::holders::RowHolders;
-use super::mailboxes::MailboxRecords;
 use super::members::{Departures, Member};
+use super::partitions::Partitions;
 use super::reencoding::Reencoding;
 use super::restart::Restarts;
 use super::retention::Retention;
@@ -105,9 +105,9 @@ pub struct LedgerState {
     pub sealed: Option<V1SealedRound>,
     pub committed: Option<CommittedRound>,
     pub commits: Commits,
-    /// Empty before [`Rules::V6`], from which snapshots and `compute_digest` append it.
+    /// Empty before [`Rules::V6`], from which snapshots and `compute_digest` append it. [`Self::list_partitions`] reads it.
     #[serde(skip)]
-    pub mailboxes: Box<MailboxRecords>,
+    pub partitions: Box<Partitions>,
     pub submissions: Submissions,
 
     // The dropbox
@@ -167,7 +167,7 @@ impl LedgerState {
             sealed: None,
             committed: None,
             commits: Commits { coin, threshold, ..Commits::default() },
-            mailboxes: Box::default(),
+            partitions: Box::default(),
             submissions: Submissions::default(),
             rows: 0..genesis.row_count,
             lines: Arc::new(LineIndex::from_prefilled_rows(
@@ -195,7 +195,7 @@ impl LedgerState {
         match self.rules {
             Rules::V4 => hash_value("ledger state 4", &state),
             Rules::V5 => hash_value("ledger state 5", &state),
-            Rules::V6 => hash_value("ledger state 6", &(state, &self.mailboxes)),
+            Rules::V6 => hash_value("ledger state 6", &(state, &self.partitions)),
         }
     }
 

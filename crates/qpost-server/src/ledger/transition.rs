@@ -68,7 +68,7 @@ impl LedgerState {
             if find_last_round(&action.result) > MAX_RESULT_ROUND {
                 return Err(InvalidBlock::RoundTooLarge);
             }
-            if action.find_extension().is_some() {
+            if action.partition_turn.is_some() {
                 // The first attempt after an upgrade can end before the block that activates the rules.
                 state.rules = state.rules.max(Rules::V6);
             }

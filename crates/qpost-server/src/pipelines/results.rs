@@ -201,6 +201,7 @@ impl ResultStore {
 mod tests {
     use qpost_field::Fp;
     use qpost_mpc::PartitionUpdate;
+    use qpost_protocol::ClientId;
     use qpost_protocol::mailbox::MAILBOX_ELEMENTS;
     use qpost_simulation::Simulation;
 
@@ -217,16 +218,16 @@ mod tests {
 
         let mut total = vec![Fp::ZERO; MAILBOX_ELEMENTS];
         (21..28).for_each(|index| qpost_field::add_assign(&mut total, &Vec::from_iter(list_shares(index))));
-        assert!(store.load_mailboxes(&state).await.unwrap().get_share(3) == total);
+        assert!(store.load_mailboxes(&state).await.unwrap().get_share(ClientId(3)) == total);
         let next_partition = store.load_next_partition(&state).await.unwrap();
-        assert!(next_partition.get_share(3).iter().copied().eq(list_shares(22)));
+        assert!(next_partition.get_share(ClientId(3)).iter().copied().eq(list_shares(22)));
 
         store.migrate_partitions(&state).await.unwrap();
         let state = state.apply_block(&create_turn_block(&state, PartitionUpdate::Added, false)).unwrap();
         store.erase_obsolete_shares(&state).await.unwrap();
         assert_eq!(environment.disk.list_files("").unwrap().len(), 6, "the result or the changed partition is stored");
         for (index, partition) in state.list_partitions().iter().flatten().enumerate() {
-            let shares = store.load_partition(partition).await.map(|shares| shares.get_share(7).to_vec());
+            let shares = store.load_partition(partition).await.map(|shares| shares.get_share(ClientId(7)).to_vec());
             assert!(shares == (index != 1).then(|| list_shares(49 + index).collect()), "index is {index}");
         }
     }

@@ -18,7 +18,7 @@ use qpost_protocol::poll::FetchContext;
 use qpost_protocol::reply::{PollFormat, PollOutcome, PollReply};
 use qpost_protocol::wire::{Request, Response};
 use qpost_protocol::{ClientId, ClientSet, Round, ServerId, SubmissionId, SubmissionSet};
-use qpost_runtime::{Disk, Environment, MemoryDisk};
+use qpost_runtime::{Disk, Environment};
 use qpost_server::{
     IDENTITY_FILE, Observer, Phase, ServerEvent, ServerOptions, ServerStatus, prefill_dropbox, run_server,
 };
@@ -132,10 +132,6 @@ impl Observer for LogObserver {
         }
     }
 
-    fn intercept_directory_length(&self, directory_length: &mut u32) {
-        self.1.lock().iter().for_each(|interceptor| interceptor.intercept_directory_length(directory_length));
-    }
-
     fn intercept_partition_use(&self, has_partitions: &mut bool) {
         self.1.lock().iter().for_each(|interceptor| interceptor.intercept_partition_use(has_partitions));
     }
@@ -228,22 +224,6 @@ impl Cluster {
         changes: ParameterChanges,
         options: ClusterOptions,
     ) -> Self {
-        Self::start_with_idle_clients(seed, server_count, changes, (options, 0))
-    }
-
-    /// Like [`Self::start_network`], with so many further clients that never start that each shuffle has `mailbox_count` mailboxes.
-    pub fn start_with_mailboxes(seed: u64, server_count: usize, mailbox_count: usize) -> Self {
-        let options = ClusterOptions { client_count: 2, has_jitter: true, row_count: 0 };
-        Self::start_with_idle_clients(seed, server_count, ParameterChanges::default(), (options, mailbox_count - 2))
-    }
-
-    /// Also admits `idle_count` clients that never start. They have the last identifiers.
-    pub fn start_with_idle_clients(
-        seed: u64,
-        server_count: usize,
-        changes: ParameterChanges,
-        (options, idle_count): (ClusterOptions, usize),
-    ) -> Self {
         let ClusterOptions { client_count, has_jitter, row_count } = options;
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         _ = tracing_subscriber::fmt()
@@ -262,18 +242,14 @@ impl Cluster {
         let start_unix_millis = simulation.get_unix_millis();
         let options = ProvisionOptions {
             start: StartTime::At(start_unix_millis),
-            client_capacity: Some(client_hosts.len() + idle_count),
+            client_capacity: Some(client_hosts.len()),
             changes,
             row_count,
             seed: Some(seed),
             thread_count: 1,
             ..ProvisionOptions::new(ROUND)
         };
-        let mut clients = Vec::from_iter(client_hosts.iter().map(|&host| simulation.get_environment(host)));
-        clients.resize_with(client_count + idle_count, || Environment {
-            disk: Arc::new(MemoryDisk::new()),
-            ..simulation.get_environment(organizer_host)
-        });
+        let clients = Vec::from_iter(client_hosts.iter().map(|&host| simulation.get_environment(host)));
         let network =
             provision_network(&simulation.get_environment(organizer_host), &servers, &clients, &options).unwrap();
         for server in &servers {

@@ -3,7 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod addresses;
-mod admitted_mailboxes;
 mod altered_replies;
 mod answers;
 mod bad_clients;

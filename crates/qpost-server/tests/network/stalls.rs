@@ -61,8 +61,9 @@ fn slow_shuffle_of_300_mailboxes_commits_within_20_rounds() {
     (2..10).for_each(|seed| assert_slow_commit(seed, 300, 20));
 }
 
-fn assert_slow_commit(seed: u64, mailbox_count: usize, round_count: u32) {
-    let mut cluster = Cluster::start_with_mailboxes(seed, 10, mailbox_count);
+fn assert_slow_commit(seed: u64, client_capacity: u16, round_count: u32) {
+    let changes = ParameterChanges { client_capacity: Some(client_capacity.into()), ..Default::default() };
+    let mut cluster = Cluster::start_network(seed, 10, changes);
     crate::publication::save_message_and_leave(&mut cluster);
     cluster.stop_client(1);
     cluster.crash_servers(0..10);
@@ -79,8 +80,9 @@ fn assert_slow_commit(seed: u64, mailbox_count: usize, round_count: u32) {
 }
 
 /// Restarts a network with declared uplinks of 1 Mbit/s, and queues a text. Resharing 122 mailboxes takes 8 rounds.
-fn start_slow_network(seed: u64, mailbox_count: usize, bits_per_second: u64) -> Cluster {
-    let mut cluster = Cluster::start_with_mailboxes(seed, 10, mailbox_count);
+fn start_slow_network(seed: u64, client_capacity: u16, bits_per_second: u64) -> Cluster {
+    let changes = ParameterChanges { client_capacity: Some(client_capacity.into()), ..Default::default() };
+    let mut cluster = Cluster::start_network(seed, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
         cluster.servers[server].log.lock().upload_mbit_per_second = 1.try_into().ok();
@@ -225,7 +227,8 @@ fn orders_for_short_epochs_and_a_higher_capacity_stall_no_busy_servers() {
 
 /// Returns the commits of server 0 in the 12 rounds after 3 of 10 servers have become slow receivers, or with `None` have crashed.
 fn count_commits_beside_slow_receivers(seed: u64, per_byte: Option<Duration>) -> usize {
-    let mut cluster = Cluster::start_with_mailboxes(seed, 10, 60);
+    let changes = ParameterChanges { client_capacity: Some(60), ..Default::default() };
+    let mut cluster = Cluster::start_network(seed, 10, changes);
     cluster.crash_servers(0..10);
     for server in 0..10 {
         cluster.servers[server].log.lock().upload_mbit_per_second = 4.try_into().ok();

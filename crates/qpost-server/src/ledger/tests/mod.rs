@@ -13,7 +13,6 @@ mod grants;
 mod holders;
 mod incarnations;
 mod joins;
-mod mailboxes;
 mod orders;
 mod outages;
 pub mod partitions;
@@ -269,7 +268,6 @@ impl LedgerState {
             has_spare_servers: false,
             result,
             cell_ids: Vec::new(),
-            mailbox_set: None,
             partition_turn: None,
         };
         Block { round: round + 1, action: Some(action), transactions: Vec::new() }

@@ -87,7 +87,7 @@ fn reset_of_the_mailboxes_erases_the_partitions() {
 #[test]
 fn partitions_of_protocol_version_5_continue_with_the_first_turn_which_activates_the_rules() {
     let (state, action) = create_v5_state();
-    assert_eq!((state.rules, &*state.mailboxes), (Rules::V5, &Default::default()));
+    assert_eq!((state.rules, *state.partitions), (Rules::V5, [None; 7]));
     let state = state.apply_block(&create_turn_block(&state, Added, false)).unwrap();
     let partitions = state.list_partitions().map(Option::unwrap);
     assert_eq!(state.rules, Rules::V6);
@@ -116,5 +116,5 @@ fn encodings_and_digests_cover_the_turn_and_a_block_without_one_has_the_bytes_of
     let state = state.apply_block(&blocks[1]).unwrap();
     let decoded = decode::<ReplicatedState>(&encode(&ReplicatedState::from(state.clone()))).unwrap().to_current();
     assert_eq!(decoded.list_partitions(), state.list_partitions());
-    assert_ne!(LedgerState { mailboxes: Box::default(), ..state.clone() }.compute_digest(), state.compute_digest());
+    assert_ne!(LedgerState { partitions: Box::default(), ..state.clone() }.compute_digest(), state.compute_digest());
 }

@@ -3,7 +3,8 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use super::mailboxes::create_client;
+use qpost_protocol::admission::{ClientAdmission, ClientKeys};
+
 use super::*;
 use crate::ledger::LedgerView;
 use crate::ledger::block::MAX_BLOCK_TRANSACTIONS;
@@ -52,6 +53,14 @@ fn print_fastest_time<T>(name: &str, function: impl Fn() -> T) {
 #[test]
 #[ignore = "a measurement"]
 fn measure_ledger_of_1000_servers_and_50000_clients() {
+    let create_client = |id| {
+        let invitation_key = get_key(0).get_verifying_key();
+        let grant =
+            Grant { id: ClientId(id), name: format!("client{id}"), invitation_key, expiry_unix_millis: 1 << 41 };
+        let keys =
+            ClientKeys { transport_key: ExchangeKey([1; 32]), link_key: ExchangeKey([2; 32]), message_key: [3; 32] };
+        ClientAdmission { grant: sign_value(ORGANIZER, grant), keys: sign_value(0, keys) }
+    };
     let mut state =
         create_state_with_parameters(1000, Parameters { client_capacity: 50_001, ..create_parameters(1000) });
     state.directory = Arc::new((0..50_000).map(create_client).collect());

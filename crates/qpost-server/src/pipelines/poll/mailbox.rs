@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Fuse, FutureExt};
+use qpost_mpc::MailboxShares;
 use qpost_protocol::Round;
 use qpost_protocol::mailbox::{SumSet, get_partition_index};
 use qpost_protocol::reply::MailboxFormat;
@@ -16,19 +17,19 @@ use super::Polls;
 use super::fetches::{OpenedFetches, run_forwarding};
 use super::replies::{ReplyKind, send_reply_shares};
 use super::scans::run_scans;
-use crate::pipelines::publish::{CommittedMailboxes, StoredSums};
+use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
-/// Sends the `sum_set` of `sums`, which are the total or a partition of `mailboxes`, for the fetches that `is_answered` selects
+/// Sends the `sum_set` of `shares`, which are the total or a partition of `mailboxes`, for the fetches that `is_answered` selects
 /// by whether they ask for all sums.
 fn send_sums(
     polls: &Polls,
     opened: &OpenedFetches,
     mailboxes: &CommittedMailboxes,
-    (sums, sum_set): (&StoredSums, SumSet),
+    (shares, sum_set): (&MailboxShares, SumSet),
     is_answered: impl Fn(bool) -> bool,
 ) {
-    let layout = sums.shares.get_layout();
+    let layout = shares.get_layout();
     let CommittedMailboxes { round: commit_round, version, first_row, first_retained_row, .. } = *mailboxes;
     let format = MailboxFormat {
         version,
@@ -46,7 +47,7 @@ fn send_sums(
     };
     let fetches = opened.fetches.iter().filter(|(_, fetch)| is_answered(fetch.share.context.header.has_all_sums));
     let shares = fetches.map(|(&client, _)| {
-        (client, (mailboxes.confirmations.build_confirmation(client), sums.compute_reply_share(client, sum_set)))
+        (client, (mailboxes.confirmations.build_confirmation(client), shares.compute_reply_share(client, sum_set)))
     });
     let shares = opened.attach_fetches(shares).into_iter().flatten();
     let shares = shares.map(|(fetch, (confirmation, share))| (fetch, Some(confirmation), Some(share)));
@@ -56,17 +57,17 @@ fn send_sums(
 /// With `is_reduced`, it answers only the fetches that ask for all sums: the first of a session, and one in four of the others.
 fn send_totals(polls: &Polls, opened: &OpenedFetches, mailboxes: &CommittedMailboxes, is_reduced: bool) {
     polls.context.report_phase(opened.round, Phase::Mailbox);
-    let choose_set = |has_all_sums| mailboxes.total.shares.get_layout().sum_set.choose_reply_set(has_all_sums);
+    let choose_set = |has_all_sums| mailboxes.shares.get_layout().sum_set.choose_reply_set(has_all_sums);
     for sum_set in BTreeSet::from([false, true].map(choose_set)) {
         let is_answered = |has_all_sums| (has_all_sums || !is_reduced) && choose_set(has_all_sums) == sum_set;
-        send_sums(polls, opened, mailboxes, (&mailboxes.total, sum_set), is_answered);
+        send_sums(polls, opened, mailboxes, (&mailboxes.shares, sum_set), is_answered);
     }
 }
 
 /// Sends the partition whose turn the round has, for each fetch that asks for all sums. Its format gives it pads of its own.
 async fn send_partition(polls: &Polls, opened: Arc<OpenedFetches>, mailboxes: Arc<CommittedMailboxes>) {
-    if let Some((id, sums)) = mailboxes.load_partition(get_partition_index(opened.round)).await {
-        send_sums(polls, &opened, &mailboxes, (&sums, SumSet::Partition(id)), |has_all_sums| has_all_sums);
+    if let Some((id, shares)) = mailboxes.load_partition(get_partition_index(opened.round)).await {
+        send_sums(polls, &opened, &mailboxes, (&shares, SumSet::Partition(id)), |has_all_sums| has_all_sums);
     }
 }
 

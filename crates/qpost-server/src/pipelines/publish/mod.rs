@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use self::rows::RowInbox;
 pub use self::rows::{deliver_row_message, run_row_receiver, run_row_sender, wait_for_rows};
-pub use self::settle::{CommittedMailboxes, StoredSums, run_repair_updates, run_settlement};
+pub use self::settle::{CommittedMailboxes, run_repair_updates, run_settlement};
 use super::ResultStore;
 use crate::ServerError;
 use crate::context::Context;

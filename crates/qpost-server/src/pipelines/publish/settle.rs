@@ -4,12 +4,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use qpost_dropbox::RepairView;
-use qpost_field::Fp;
 use qpost_mpc::MailboxShares;
 use qpost_protocol::lineage::Lineage;
-use qpost_protocol::mailbox::{PartitionId, SumSet};
+use qpost_protocol::mailbox::PartitionId;
 use qpost_protocol::table::TableExtent;
-use qpost_protocol::{ClientId, Digest, Round};
+use qpost_protocol::{Digest, Round};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -17,7 +16,7 @@ use super::Publisher;
 use super::reencoding::settle_codes;
 use super::rows::wait_for_rows;
 use crate::entry::release_epochs;
-use crate::ledger::{Confirmations, LedgerState, MailboxSet};
+use crate::ledger::{Confirmations, LedgerState, Partitions};
 use crate::pipelines::ResultStore;
 use crate::transport::TrafficSample;
 use crate::{ServerError, ServerEvent};
@@ -26,23 +25,6 @@ use crate::{ServerError, ServerEvent};
 const MAX_EXCHANGE_TIMEOUTS: usize = 4;
 /// The part of its rate above which a link may have those rows in its queue.
 const BUSY_UTILIZATION: f64 = 0.5;
-
-/// This server's shares of the total of all mailboxes, or of one partition.
-pub struct StoredSums {
-    /// The client of each mailbox.
-    clients: Vec<ClientId>,
-    pub shares: MailboxShares,
-}
-
-impl StoredSums {
-    fn new(state: &LedgerState, set: MailboxSet, shares: MailboxShares) -> Self {
-        Self { clients: state.list_mailbox_clients(set).iter().collect(), shares }
-    }
-
-    pub fn compute_reply_share(&self, client: ClientId, sum_set: SumSet) -> Vec<Fp> {
-        self.shares.compute_reply_share(self.clients.binary_search(&client).ok(), sum_set)
-    }
-}
 
 /// This server's shares of all mailboxes after a commit.
 pub struct CommittedMailboxes {
@@ -57,18 +39,17 @@ pub struct CommittedMailboxes {
     pub revoked_count: u32,
     pub lineage: Lineage,
     pub table: TableExtent,
-    pub total: StoredSums,
-    /// The state after the commit.
-    state: Arc<LedgerState>,
+    /// The total.
+    pub shares: MailboxShares,
+    partitions: Partitions,
     results: Arc<ResultStore>,
 }
 
 impl CommittedMailboxes {
     /// Reads this server's shares of the partition with `index`, unless it is zero or a later commit has changed it.
-    pub async fn load_partition(&self, index: u8) -> Option<(PartitionId, StoredSums)> {
-        let partition = (*self.state.list_partitions().get(usize::from(index))?)?;
-        let shares = self.results.load_partition(&partition).await?;
-        Some((partition.id, StoredSums::new(&self.state, partition.mailbox_set, shares)))
+    pub async fn load_partition(&self, index: u8) -> Option<(PartitionId, MailboxShares)> {
+        let partition = self.partitions.get(usize::from(index))?.as_ref()?;
+        Some((partition.id, self.results.load_partition(partition).await?))
     }
 }
 
@@ -95,10 +76,7 @@ fn report_commit(publisher: &Publisher, state: &LedgerState) {
 }
 
 /// Removes the expired rows, and returns the latest commit's mailboxes if this server holds them.
-async fn store_commit(
-    publisher: &Publisher,
-    state: &Arc<LedgerState>,
-) -> Result<Option<CommittedMailboxes>, ServerError> {
+async fn store_commit(publisher: &Publisher, state: &LedgerState) -> Result<Option<CommittedMailboxes>, ServerError> {
     let (dropbox, first_retained_row) = (publisher.dropbox.clone(), state.rows.start);
     publisher.context.environment.run_blocking(move || dropbox.remove_rows_before(first_retained_row)).await?;
     publisher.results.migrate_partitions(state).await?;
@@ -115,8 +93,8 @@ async fn store_commit(
         revoked_count: state.commits.revoked_count,
         lineage: state.get_lineage(),
         table: state.lines.get_extent(state.commits.first_retained_row, state.restarts.mailbox_first_row),
-        total: StoredSums::new(state, state.get_mailbox_set(), shares),
-        state: state.clone(),
+        shares,
+        partitions: state.list_partitions(),
         results: publisher.results.clone(),
     }))
 }

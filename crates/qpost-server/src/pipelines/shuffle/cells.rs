@@ -109,9 +109,7 @@ pub async fn run_shuffle(
         .map_err(|reason| manifest.describe_refusal(reason))?;
     let comparisons = compare_submissions(attempt, (submissions, workload.last_round), &report.holdings);
     let submissions = &remove_duplicates(submissions.clone());
-    let (mailbox_set, clients) =
-        mailboxes.wait_for_clients(attempt).await.map_err(|reason| manifest.describe_refusal(reason))?;
-    let mut destination = mailboxes.build_destination(attempt, (participants, clients), &mut held_mailboxes)?;
+    let mut destination = mailboxes.build_destination(attempt, participants, &mut held_mailboxes)?;
     #[cfg(feature = "lab")]
     rounds
         .context
@@ -159,6 +157,6 @@ pub async fn run_shuffle(
         (last_round, accepted, rejected),
         cell_ids,
         serial,
-        (output, mailbox_set, mailboxes.partition.has_few_holders),
+        (output, mailboxes.partition.has_few_holders),
     )
 }

@@ -5,10 +5,10 @@ use qpost_field::Fp;
 use qpost_mpc::{Destination, MailboxShares, PreviousMailboxes, RoundOutput, RoundShares};
 use qpost_protocol::codec::{encode, hash_value};
 use qpost_protocol::parameters::get_dealer_quorum;
-use qpost_protocol::{ClientSet, Round, ServerSet, SubmissionSet};
+use qpost_protocol::{Round, ServerSet, SubmissionSet};
 
 use crate::attempt::{Attempt, AttemptError, Manifest};
-use crate::ledger::{Action, LedgerState, MailboxSet, PartitionTurn, RoundResult};
+use crate::ledger::{Action, LedgerState, PartitionTurn, RoundResult};
 use crate::pipelines::lanes::has_recent_failures;
 
 /// Leaves an eighth of a block to transactions.
@@ -34,31 +34,27 @@ pub fn check_holders(
     if holder_count < quorum { Err(AttemptError::TooFewHolders { shares, holder_count, quorum }) } else { Ok(()) }
 }
 
-/// Returns the destination of `attempt`, which has the mailboxes of `clients`. `holders` hold the previous ones, and this server
-/// has `shares`.
+/// Returns the destination of `attempt`. `holders` hold the mailboxes, and this server has `shares`.
 pub fn build_destination(
     attempt: &Attempt<'_>,
-    clients: ClientSet,
     holders: ServerSet,
     shares: Option<MailboxShares>,
 ) -> Result<Destination, AttemptError> {
     let state = attempt.state;
     let layout = state.committed.as_ref().map(|committed| committed.mailbox_layout.get_total_layout());
     layout.iter().try_for_each(|layout| check_holders(state, "mailboxes", &holders, layout.degree))?;
-    let previous_clients = state.list_mailbox_clients(state.get_mailbox_set());
-    let mailboxes = layout.map(|layout| PreviousMailboxes { layout, clients: previous_clients, holders, shares });
-    Ok(Destination { mailboxes, ..build_empty_destination(attempt, clients) })
+    let mailboxes = layout.map(|layout| PreviousMailboxes { layout, holders, shares });
+    Ok(Destination { mailboxes, ..build_empty_destination(attempt) })
 }
 
 /// Returns the destination of `attempt` without the previous mailboxes.
-pub fn build_empty_destination(attempt: &Attempt<'_>, clients: ClientSet) -> Destination {
+pub fn build_empty_destination(attempt: &Attempt<'_>) -> Destination {
     let state = attempt.get_agreed_state();
     let client_capacity = state.get_parameters().client_capacity;
     Destination {
         mailboxes: None,
         keeps_mailboxes: false,
         client_capacity,
-        clients,
         partition: None,
         first_row: state.rows.end,
         first_line: state.lines.get_lines().end,
@@ -73,7 +69,7 @@ pub fn build_result<Inputs>(
     (round, accepted, rejected): (Round, SubmissionSet, SubmissionSet),
     mut cell_ids: Vec<Fp>,
     preparation_serial: u64,
-    (output, mailbox_set, has_few_holders): (RoundOutput, MailboxSet, bool),
+    (output, has_few_holders): (RoundOutput, bool),
 ) -> Result<AttemptResult, AttemptError> {
     let RoundOutput { body_layout, mailbox_layout, holders, non_holders, row_senders, transcript, .. } = output;
     // An attempt that defers rounds follows a failed or a late one, so the ledger must not count it as a healthy first attempt.
@@ -103,7 +99,6 @@ pub fn build_result<Inputs>(
         has_spare_servers: attempt.find_wide_lanes(manifest).is_some(),
         result,
         cell_ids,
-        mailbox_set: Some(mailbox_set),
         partition_turn: output.partition_update.map(|update| PartitionTurn { update, has_few_holders }),
     };
     match attempt.get_agreed_state().find_commit_quorum(&action).filter(|&quorum| holders.len() < quorum) {

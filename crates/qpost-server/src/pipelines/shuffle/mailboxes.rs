@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 
 use qpost_mpc::{Destination, Lanes, MailboxShares, RoundShares};
-use qpost_protocol::{ClientSet, ServerId, ServerSet};
+use qpost_protocol::{ServerId, ServerSet};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use super::Rounds;
 use super::destination::{build_destination, build_empty_destination};
 use super::partition::PartitionPlan;
 use super::recovery::{Recovery, RecoveryReport, load_tagged_shares};
 use crate::attempt::{Attempt, AttemptError, AttemptSession};
-use crate::inputs::ManifestFault;
-use crate::ledger::{LedgerState, MailboxSet};
+use crate::ledger::LedgerState;
 
 /// This server's shares of the latest commit.
 pub struct HeldMailboxes {
@@ -48,11 +46,9 @@ impl HeldMailboxes {
     }
 }
 
-/// The leader's choice of the mailboxes, and of the servers that deal or keep them.
+/// The leader's choice of the servers that deal or keep the mailboxes.
 #[derive(Serialize, Deserialize)]
 pub struct MailboxPlan {
-    /// The admissions that get a mailbox.
-    directory_length: u32,
     holders: ServerSet,
     recovery: Option<Recovery>,
     pub partition: PartitionPlan,
@@ -76,38 +72,19 @@ impl MailboxPlan {
         let has_spare_capacity = recovery.is_none() && !attempt.context.mesh.is_overloaded();
         let partition =
             PartitionPlan::from_holders(attempt.state, partition_holders, reports.len(), has_spare_capacity);
-        // A join that has been decided since this server entered the attempt may be known to servers that entered later.
-        #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
-        let mut directory_length = attempt.context.get_view().state.directory.get_length() as u32;
-        #[cfg(feature = "lab")]
-        attempt.context.observer.intercept_directory_length(&mut directory_length);
-        Self { directory_length, holders, recovery, partition }
-    }
-
-    /// Returns the mailboxes of the result, once this server's ledger has their admissions. It refuses a plan that omits a client
-    /// which it knew when it entered `attempt`, since a cell for that client would reach no mailbox.
-    pub async fn wait_for_clients(&self, attempt: &Attempt<'_>) -> Result<(MailboxSet, ClientSet), ManifestFault> {
-        let (length, own_length) = (self.directory_length as usize, attempt.state.directory.get_length());
-        let fault = ManifestFault::WrongDirectoryLength { length, own_length };
-        if length < own_length {
-            return Err(fault);
-        }
-        let view = attempt.context.ledger.wait_for_state(|state| state.directory.get_length() >= length);
-        let view = timeout(attempt.timeouts.leader, view).await.or(Err(fault))?;
-        let set = attempt.get_agreed_state().plan_mailbox_set(self.directory_length);
-        Ok((set, view.state.list_mailbox_clients(set)))
+        Self { holders, recovery, partition }
     }
 
     /// Moves the `held` mailboxes to the destination of `attempt`, unless [`Self::recover_commit`] supplies them.
     pub fn build_destination(
         &self,
         attempt: &Attempt<'_>,
-        (participants, clients): (&ServerSet, ClientSet),
+        participants: &ServerSet,
         held: &mut HeldMailboxes,
     ) -> Result<Destination, AttemptError> {
         let destination = match self.recovery.as_ref().filter(|recovery| recovery.has_mailboxes) {
-            Some(_) => build_empty_destination(attempt, clients),
-            None => build_destination(attempt, clients, self.holders.intersection(participants), held.total.take())?,
+            Some(_) => build_empty_destination(attempt),
+            None => build_destination(attempt, self.holders.intersection(participants), held.total.take())?,
         };
         let partition = self.partition.build_partition(attempt, participants, held.partition.take());
         Ok(Destination { partition, ..destination })

@@ -64,12 +64,7 @@ impl PartitionPlan {
             (true, false) => ResharePolicy::IfLayoutDiffers,
             (true, true) => ResharePolicy::Always,
         };
-        let sums = partition.map(|Partition { layout, mailbox_set, .. }| PreviousMailboxes {
-            layout,
-            clients: state.list_mailbox_clients(mailbox_set),
-            holders,
-            shares,
-        });
+        let sums = partition.map(|Partition { layout, .. }| PreviousMailboxes { layout, holders, shares });
         PreviousPartition { sums, reshare_policy }
     }
 

@@ -85,7 +85,7 @@ impl Recovery {
             }
         }
         if let Some(committed) = state.committed.as_ref().filter(|_| self.has_mailboxes) {
-            let source = (committed.mailbox_layout, state.list_mailbox_clients(state.get_mailbox_set()), &self.holders);
+            let source = (committed.mailbox_layout, &self.holders);
             destination.mailboxes = Some(recover_mailboxes(session, lanes, source, shares).await?);
         }
         Ok(())

@@ -10,7 +10,7 @@ use super::Rounds;
 use super::destination::{AttemptResult, build_destination, build_result, check_holders};
 use crate::Phase;
 use crate::attempt::{Attempt, AttemptError};
-use crate::ledger::{MailboxSet, V1SealedRound};
+use crate::ledger::V1SealedRound;
 use crate::pipelines::lanes::start_session;
 
 /// Lists the holders of the sealed shares and those of the mailboxes.
@@ -31,8 +31,7 @@ pub async fn run_completion(
     let [holders, mailbox_holders] =
         manifest.inputs.each_ref().map(|holders| holders.intersection(&manifest.participants));
     check_holders(state, "sealed shares", &holders, seal.layout.get_degree())?;
-    let mailbox_set = MailboxSet::from_id_end(attempt.get_agreed_state().get_parameters().client_capacity);
-    let destination = build_destination(attempt, state.list_mailbox_clients(mailbox_set), mailbox_holders, mailboxes)?;
+    let destination = build_destination(attempt, mailbox_holders, mailboxes)?;
     let stamp =
         encode_stamp(seal.accepted.iter_rounds().map(|(round, _)| round).fold(seal.round, u64::min)..=seal.round);
 
@@ -45,6 +44,6 @@ pub async fn run_completion(
         (seal.round, seal.accepted.clone(), SubmissionSet::default()),
         Vec::new(),
         0,
-        (output, mailbox_set, false),
+        (output, false),
     )
 }

@@ -101,7 +101,6 @@ fn describe_size(
         threshold: state.threshold,
         cell_count: count_submissions(submissions),
         client_capacity,
-        mailbox_clients: state.list_mailbox_clients(state.plan_mailbox_set(state.directory.get_length() as u32)),
         input_lanes: epochs.map(|epoch| epoch.input_lanes).collect(),
         preparations: preparations.collect(),
         code: Code::from_lanes(state.codes.polled_lanes),
