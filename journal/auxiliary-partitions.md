@@ -42,7 +42,7 @@ Partitions only shorten a search, so their loss need not stop anything. The tota
 | **Add the difference of two totals to the partition** | The total's protocol is that of a network without partitions. A holder needs both totals, so a partition loses holders up to twice as fast. |
 | Reshare any partition that needs it | Rejected. With only the partition of the commit's turn, one record and one file change, and each still has a turn in 7 commits. |
 | Reshare after the announcement, outside the commit | Rejected. It could fail no attempt, but the ledger would not know its outcome, and attempts would outlast their stage. |
-| The leader declares a partition lost | Rejected. One Byzantine leader could erase it. The ledger counts 12 missed turns in a row instead. |
+| The leader declares a partition lost | Rejected. One Byzantine leader could erase it. The ledger counts missed turns instead, less the others, up to 12. |
 | The leader may omit the cells, to spare a partition with few holders | Rejected. Byzantine leaders would omit a fifth of all cells. |
 
 In each round, 4 other servers paused from the start of the shuffle until its commit. The table has 35 rounds. The first column precedes both changes, but no server was slow.
@@ -62,7 +62,7 @@ Partitions were reshared in 14 of those commits, because 7% of the servers misse
 1. **The total** is computed, tested, tagged and stored as in a network without partitions. A reshared partition has syndromes in both transpositions, so the test of the
    products has no term of it. Its holders can thus fail only an attempt that reshares it, and every server refuses that in a retry.
 2. **An addition** sends nothing. Each share of a partition is a linear function of shares that the same server has held, so t servers learn nothing new. The
-   difference of the totals is a fresh sharing, so it also refreshes the partition.
+   difference of the totals is a fresh sharing, so it also refreshes the partition. It does not refresh the total minus all partitions, as the [review](#the-review) found.
 3. **A reshare** deals the partition, and then the partition minus the previous total, as fresh sharings. The syndromes reveal only errors if all honest dealers hold one
    sharing. They do: the file's name has the digest of the action that last changed the partition, that digest covers the transcript and the update, and the layout comes from the ledger.
    By induction, a server stores shares under that digest only if it held each operand in the ledger's version.
@@ -72,8 +72,18 @@ Partitions were reshared in 14 of those commits, because 7% of the servers misse
    that leader's attempt, as its silence would.
 6. **Lifetimes are bounded.** No cell is added under a lower t, since the layouts then differ. Such a partition is reshared or erased within 14 commits, and any other that does not change within 84.
 
-Byzantine servers can still make a partition useless: leaders that leave honest holders out of a few commits reduce it below its quorum. It then restarts after 12 turns. Colluding
+Byzantine servers can still make a partition useless: leaders that leave honest holders out of a few commits reduce it below its quorum. It then restarts after 12 turns, or a calculated 20 if a fifth of the leaders conceal that. Colluding
 clients could already overflow all partitions of a victim. A sustained overload can do the same, since no reshare then replaces late holders.
+
+## The review
+
+Another model read the change, and argued three faults, which were fixed. The measurements above precede the fixes.
+
+| fault | fix |
+|---|---|
+| An attempt that fails after the next deadline is followed by index 0 of a later round, which could reshare a partition because of that failure. | Only the attempt that directly follows a commit can. |
+| The total and a partition gain the same sharing, so the total minus all partitions kept its polynomial for as long as every turn was an addition. Its secret has the omitted cells. | The eighth addition in a row becomes a reshare, which is the period that 0.5.0 had. If none is possible, the 64th commit omits its cells. That bound is weaker, and applies only to an overloaded network. |
+| One Byzantine leader reset the count of missed turns, so a lost partition lasted about 68 turns. | An addition cancels one missed turn. |
 
 ## Formats
 

@@ -64,9 +64,9 @@ impl Destination {
             self.first_line,
         ));
         let partition = self.partition.as_ref().and_then(|partition| partition.sums.as_ref());
-        if let Some(PreviousPartition { reshare_policy, .. }) = self.partition {
+        if let Some(PreviousPartition { reshare_policy, allows_addition, .. }) = self.partition {
             let sums = partition.map(|sums| (sums.layout, &sums.holders));
-            session.extend_transcript(&("partition", sums, reshare_policy));
+            session.extend_transcript(&("partition", sums, reshare_policy, allows_addition));
         }
         let is_valid_total = |layout: MailboxLayout| layout.is_valid() && layout.get_total_layout() == layout;
         require_argument(

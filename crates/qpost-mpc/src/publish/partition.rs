@@ -15,6 +15,8 @@ pub struct PreviousPartition {
     pub sums: Option<PreviousMailboxes>,
     /// When the round reshares them.
     pub reshare_policy: ResharePolicy,
+    /// Whether the round may add its cells without a reshare. That leaves the shares of the total minus the partition unchanged.
+    pub allows_addition: bool,
 }
 
 /// When a round reshares its partition.
@@ -31,7 +33,8 @@ pub enum ResharePolicy {
 /// What a round does to its partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartitionUpdate {
-    /// Nothing, so the partition omits the cells. It or the previous total has another layout than the new total.
+    /// Nothing, so the partition omits the cells. No addition is allowed, or it or the previous total has another layout than the
+    /// new total.
     Omitted,
     /// The holders of the partition and of both totals add the cells.
     Added,
@@ -43,7 +46,7 @@ impl PreviousPartition {
     /// Returns the update in a round that turns the `previous` total, or zeros, into one with `layout`.
     pub(super) fn choose_update(&self, previous: Option<MailboxLayout>, layout: MailboxLayout) -> PartitionUpdate {
         let mut layouts = self.sums.iter().map(|sums| sums.layout).chain(previous);
-        let is_addable = layouts.all(|other| other.is_addable_to(layout));
+        let is_addable = self.allows_addition && layouts.all(|other| other.is_addable_to(layout));
         match (self.sums.as_ref().map_or(ResharePolicy::Never, |_| self.reshare_policy), is_addable) {
             (ResharePolicy::Always, _) | (ResharePolicy::IfLayoutDiffers, false) => PartitionUpdate::Reshared,
             (_, true) => PartitionUpdate::Added,
@@ -66,4 +69,22 @@ pub(super) fn add_difference(
         }
     }
     Some(sums)
+}
+
+#[cfg(test)]
+mod tests {
+    use qpost_protocol::mailbox::SumSet;
+
+    use super::*;
+
+    #[test]
+    fn round_that_may_neither_reshare_nor_add_omits_its_cells() {
+        let layout = MailboxLayout { client_count: 1, lanes: 1, degree: 2, sum_set: SumSet::All };
+        let updates = [true, false].map(|allows_addition| {
+            let sums = Some(PreviousMailboxes { layout, holders: Default::default(), shares: None });
+            PreviousPartition { sums, reshare_policy: ResharePolicy::Never, allows_addition }
+                .choose_update(Some(layout), layout)
+        });
+        assert_eq!(updates, [PartitionUpdate::Added, PartitionUpdate::Omitted]);
+    }
 }

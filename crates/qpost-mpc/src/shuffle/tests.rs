@@ -94,8 +94,11 @@ async fn deliver_with_lanes(
         let shares = MailboxShares::new(layout, vec![Fp::ZERO; CLIENT_COUNT * layout.get_row_count()].into());
         let create_zeros = || PreviousMailboxes { layout, holders: servers.clone(), shares: shares.clone() };
         let mailboxes = has_mailboxes.then(create_zeros);
-        let partition = reshares_partition
-            .then(|| PreviousPartition { sums: Some(create_zeros()), reshare_policy: ResharePolicy::Always });
+        let partition = reshares_partition.then(|| PreviousPartition {
+            sums: Some(create_zeros()),
+            reshare_policy: ResharePolicy::Always,
+            allows_addition: true,
+        });
         let destination = Destination {
             mailboxes,
             keeps_mailboxes: false,

@@ -248,7 +248,8 @@ impl World {
                 let (holders, shares) = (all.keys().copied().collect(), all.get(&own_id).cloned());
                 all.values().next().map(|any| PreviousMailboxes { layout: any.get_layout(), holders, shares })
             });
-            let partition = reshare_policy.map(|reshare_policy| PreviousPartition { sums, reshare_policy });
+            let partition =
+                reshare_policy.map(|reshare_policy| PreviousPartition { sums, reshare_policy, allows_addition: true });
             Destination {
                 mailboxes,
                 keeps_mailboxes,

@@ -72,7 +72,7 @@ pub struct Commits {
 
 impl LedgerState {
     /// Returns whether the attempt with `index` in `round` is the first that follows the latest commit.
-    fn is_first_attempt(&self, round: Round, index: u32) -> bool {
+    pub fn is_first_attempt(&self, round: Round, index: u32) -> bool {
         index == 0 && self.committed.as_ref().is_some_and(|committed| committed.round + 1 == round)
     }
 

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::block::Action;
 use super::state::LedgerState;
 
-/// The missed turns in a row that erase a partition. A Byzantine leader can cause one, so a few must not suffice.
+/// The excess of missed turns over other additions that erases a partition. A Byzantine leader can cause either, so a few must not
+/// suffice.
 pub(super) const MAX_MISSED_TURNS: u8 = 12;
 
 /// What a commit does at the turn of its partition.
@@ -31,7 +32,7 @@ pub struct Partition {
     /// The digest of that commit, under which holders store their shares.
     pub digest: Digest,
     pub layout: MailboxLayout,
-    /// The latest turns in a row that have omitted their cells, or have left it with few holders.
+    /// The turns since its latest reshare that have omitted their cells or have found few holders, less the others.
     missed_turn_count: u8,
     /// Whether its latest turn has left it under a lower threshold than the ledger's.
     has_lower_threshold: bool,
@@ -40,11 +41,22 @@ pub struct Partition {
 /// By index.
 pub type Partitions = [Option<Partition>; PARTITION_COUNT as usize];
 
+/// What the state has of the partitions from [`Rules::V6`](super::Rules::V6) on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionRecords {
+    partitions: Partitions,
+    /// The latest commits in a row with [`PartitionUpdate::Added`]. Each gives the total and a partition the same sharing, so none
+    /// refreshes the shares of the total minus all partitions.
+    pub addition_count: u8,
+}
+
 impl LedgerState {
     /// Returns the partitions. A commit of protocol version 5 has stored all of them in its result.
     pub fn list_partitions(&self) -> Partitions {
         let Some(committed) = &self.committed else { return Partitions::default() };
-        let SumSet::Partitions(count) = committed.mailbox_layout.sum_set else { return *self.partitions };
+        let SumSet::Partitions(count) = committed.mailbox_layout.sum_set else {
+            return self.partition_records.partitions;
+        };
         std::array::from_fn(|index| {
             (index < count.into()).then_some(Partition {
                 id: PartitionId { index: index as u8, first_stage: 0 },
@@ -76,13 +88,12 @@ impl LedgerState {
                 has_lower_threshold: false,
             },
         };
-        let is_missed = match turn.update {
-            PartitionUpdate::Omitted => true,
-            PartitionUpdate::Added => turn.has_few_holders,
-            PartitionUpdate::Reshared => false,
+        let old_count = old.map_or(0, |old| old.missed_turn_count);
+        partition.missed_turn_count = match turn.update {
+            PartitionUpdate::Reshared => 0,
+            PartitionUpdate::Added if !turn.has_few_holders => old_count.saturating_sub(1),
+            PartitionUpdate::Added | PartitionUpdate::Omitted => old_count.saturating_add(1),
         };
-        partition.missed_turn_count =
-            old.filter(|_| is_missed).map_or(0, |old| old.missed_turn_count.saturating_add(1));
         let MailboxLayout { lanes, degree, .. } = partition.layout;
         partition.has_lower_threshold = degree.saturating_add(1).saturating_sub(lanes) < self.threshold;
         let keeps_lower_threshold = turn.update != PartitionUpdate::Reshared
@@ -98,6 +109,8 @@ impl LedgerState {
             partitions = self.list_partitions();
             partitions[usize::from(get_partition_index(self.stage))] = self.advance_partition(action, turn);
         }
-        *self.partitions = partitions;
+        let is_added = action.partition_turn.is_some_and(|turn| turn.update == PartitionUpdate::Added);
+        let addition_count = if is_added { self.partition_records.addition_count.saturating_add(1) } else { 0 };
+        *self.partition_records = PartitionRecords { partitions, addition_count };
     }
 }

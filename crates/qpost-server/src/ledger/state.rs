@@ -32,7 +32,7 @@ use super::exclusions::Exclusions;
 use super::floor::MemberPeak;
 use super::holders::RowHolders;
 use super::members::{Departures, Member};
-use super::partitions::Partitions;
+use super::partitions::PartitionRecords;
 use super::reencoding::Reencoding;
 use super::restart::Restarts;
 use super::retention::Retention;
@@ -105,9 +105,9 @@ pub struct LedgerState {
     pub sealed: Option<V1SealedRound>,
     pub committed: Option<CommittedRound>,
     pub commits: Commits,
-    /// Empty before [`Rules::V6`], from which snapshots and `compute_digest` append it. [`Self::list_partitions`] reads it.
+    /// Empty before [`Rules::V6`], from which snapshots and `compute_digest` append it.
     #[serde(skip)]
-    pub partitions: Box<Partitions>,
+    pub partition_records: Box<PartitionRecords>,
     pub submissions: Submissions,
 
     // The dropbox
@@ -167,7 +167,7 @@ impl LedgerState {
             sealed: None,
             committed: None,
             commits: Commits { coin, threshold, ..Commits::default() },
-            partitions: Box::default(),
+            partition_records: Box::default(),
             submissions: Submissions::default(),
             rows: 0..genesis.row_count,
             lines: Arc::new(LineIndex::from_prefilled_rows(
@@ -195,7 +195,7 @@ impl LedgerState {
         match self.rules {
             Rules::V4 => hash_value("ledger state 4", &state),
             Rules::V5 => hash_value("ledger state 5", &state),
-            Rules::V6 => hash_value("ledger state 6", &(state, &self.partitions)),
+            Rules::V6 => hash_value("ledger state 6", &(state, &self.partition_records)),
         }
     }
 

@@ -72,7 +72,7 @@ pub(super) fn import_state(old: &V3State) -> LedgerState {
         row_count: code.row_count,
     });
     let mut state = LedgerState {
-        partitions: Box::default(),
+        partition_records: Box::default(),
         rules: Rules::V4,
         network: convert_value(&old.network),
         height: old.height,

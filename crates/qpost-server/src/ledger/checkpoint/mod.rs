@@ -19,7 +19,7 @@ pub(super) use self::import::import_snapshot;
 use self::import::{convert_value, import_state};
 use super::block::Block;
 use super::directory::Directory;
-use super::partitions::Partitions;
+use super::partitions::PartitionRecords;
 use super::state::{LedgerState, Rules};
 
 /// The bytes of the checkpoint, which decode as no block. Its header has the hash of the imported state.
@@ -39,7 +39,7 @@ enum EncodedState {
     V3(Box<StoredState>),
     V4(Arc<LedgerState>, Arc<Directory>),
     V5(Arc<LedgerState>, Arc<Directory>),
-    V6(Arc<LedgerState>, Arc<Directory>, Box<Partitions>),
+    V6(Arc<LedgerState>, Arc<Directory>, Box<PartitionRecords>),
 }
 
 impl From<ReplicatedState> for EncodedState {
@@ -49,7 +49,7 @@ impl From<ReplicatedState> for EncodedState {
             ReplicatedState::Current(state) => match state.rules {
                 Rules::V4 => Self::V4(state.clone(), state.directory.clone()),
                 Rules::V5 => Self::V5(state.clone(), state.directory.clone()),
-                Rules::V6 => Self::V6(state.clone(), state.directory.clone(), state.partitions.clone()),
+                Rules::V6 => Self::V6(state.clone(), state.directory.clone(), state.partition_records.clone()),
             },
         }
     }
@@ -57,13 +57,13 @@ impl From<ReplicatedState> for EncodedState {
 
 impl From<EncodedState> for ReplicatedState {
     fn from(state: EncodedState) -> Self {
-        let (rules, state, directory, partitions) = match state {
+        let (rules, state, directory, partition_records) = match state {
             EncodedState::V3(state) => return V3State::from(*state).into(),
             EncodedState::V4(state, directory) => (Rules::V4, state, directory, Box::default()),
             EncodedState::V5(state, directory) => (Rules::V5, state, directory, Box::default()),
-            EncodedState::V6(state, directory, partitions) => (Rules::V6, state, directory, partitions),
+            EncodedState::V6(state, directory, partition_records) => (Rules::V6, state, directory, partition_records),
         };
-        let mut state = LedgerState { rules, directory, partitions, ..Arc::unwrap_or_clone(state) };
+        let mut state = LedgerState { rules, directory, partition_records, ..Arc::unwrap_or_clone(state) };
         state.rebuild_revocation_index();
         state.into()
     }

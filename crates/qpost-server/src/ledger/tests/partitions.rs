@@ -50,12 +50,15 @@ fn commit_changes_only_the_partition_of_its_turn_and_one_without_a_turn_erases_a
 }
 
 #[test]
-fn partition_restarts_from_zero_only_after_the_most_missed_turns_in_a_row() {
+fn partition_restarts_from_zero_only_after_the_most_missed_turns_of_which_an_addition_cancels_one() {
     for (update, has_few_holders) in [(Omitted, false), (Added, true)] {
         let mut state = create_genesis_state(10);
-        for successful_turn in [(Added, false), (Reshared, true), (Added, false)] {
+        let max_count = MAX_MISSED_TURNS - 1;
+        for (successful_turn, missed_count) in
+            [((Added, false), max_count), ((Reshared, true), max_count), ((Added, false), 1)]
+        {
             run_turns(&mut state, successful_turn.0, successful_turn.1);
-            assert!((1..MAX_MISSED_TURNS).all(|_| run_turns(&mut state, update, has_few_holders) == 7));
+            assert!((0..missed_count).all(|_| run_turns(&mut state, update, has_few_holders) == 7));
         }
         assert_eq!(run_turns(&mut state, update, has_few_holders), 0);
         let first_stage = state.stage;
@@ -87,7 +90,7 @@ fn reset_of_the_mailboxes_erases_the_partitions() {
 #[test]
 fn partitions_of_protocol_version_5_continue_with_the_first_turn_which_activates_the_rules() {
     let (state, action) = create_v5_state();
-    assert_eq!((state.rules, *state.partitions), (Rules::V5, [None; 7]));
+    assert_eq!((state.rules, &*state.partition_records), (Rules::V5, &Default::default()));
     let state = state.apply_block(&create_turn_block(&state, Added, false)).unwrap();
     let partitions = state.list_partitions().map(Option::unwrap);
     assert_eq!(state.rules, Rules::V6);
@@ -116,5 +119,8 @@ fn encodings_and_digests_cover_the_turn_and_a_block_without_one_has_the_bytes_of
     let state = state.apply_block(&blocks[1]).unwrap();
     let decoded = decode::<ReplicatedState>(&encode(&ReplicatedState::from(state.clone()))).unwrap().to_current();
     assert_eq!(decoded.list_partitions(), state.list_partitions());
-    assert_ne!(LedgerState { partitions: Box::default(), ..state.clone() }.compute_digest(), state.compute_digest());
+    assert_ne!(
+        LedgerState { partition_records: Box::default(), ..state.clone() }.compute_digest(),
+        state.compute_digest()
+    );
 }

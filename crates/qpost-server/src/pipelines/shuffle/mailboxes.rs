@@ -57,7 +57,8 @@ pub struct MailboxPlan {
 /// Returns the servers without a report that have announced their shares of the latest commit. The leader does not wait for
 /// the reports of light servers. An announcement does not show that the shares still exist, so a retry counts none.
 fn list_announced_holders(attempt: &Attempt<'_>, reporters: &ServerSet) -> ServerSet {
-    let committed = attempt.state.committed.as_ref().filter(|_| attempt.id.index == 0);
+    let is_first = attempt.state.is_first_attempt(attempt.id.round, attempt.id.index.into());
+    let committed = attempt.state.committed.as_ref().filter(|_| is_first);
     let holders = committed.map(|committed| attempt.context.ledger.list_holders(&committed.digest));
     holders.unwrap_or_default().difference(reporters)
 }

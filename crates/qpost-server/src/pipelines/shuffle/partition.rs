@@ -1,8 +1,8 @@
 //! Whether an attempt reshares the partition to which it delivers.
 
 use qpost_mpc::{MailboxShares, PreviousMailboxes, PreviousPartition, ResharePolicy};
-use qpost_protocol::ServerSet;
-use qpost_protocol::parameters::{get_dealer_quorum, has_partitions};
+use qpost_protocol::parameters::{MAILBOX_RESHARE_ROUNDS, get_dealer_quorum, has_partitions};
+use qpost_protocol::{Round, ServerSet};
 use serde::{Deserialize, Serialize};
 
 use crate::attempt::Attempt;
@@ -12,6 +12,11 @@ use crate::ledger::{LedgerState, Partition};
 const MIN_HOLDER_PERCENT: usize = 85;
 /// A reshare needs t divided by this beyond its dealer quorum, since it would otherwise fail with a few late servers.
 const SPARE_DEALER_DIVISOR: usize = 4;
+/// The additions in a row after which a partition needs a reshare. The total minus all partitions has the omitted cells, and no
+/// addition refreshes its shares, so disks that are read at different times would combine.
+const RESHARE_ADDITION_COUNT: u8 = MAILBOX_RESHARE_ROUNDS as u8 - 1;
+/// Those after which a commit that cannot reshare its partition omits its cells, which refreshes those shares too.
+const MAX_ADDITION_COUNT: u8 = 63;
 
 /// The leader's choice. Any is safe: a server deals only the shares of the ledger's version, and syndromes verify them.
 #[derive(Default, Serialize, Deserialize)]
@@ -47,25 +52,27 @@ impl PartitionPlan {
         }
     }
 
-    /// Returns the next partition of `state`, of which this server has `shares`. It is reshared only if `is_first_attempt`, whatever
-    /// the leader has chosen, so a failure adds no work.
+    /// Returns the next partition of `state`, of which this server has `shares`. Whatever the leader has chosen, the attempt with
+    /// `index` in `round` reshares it only if it directly follows the latest commit, so a failure adds no work.
     fn describe_partition(
         &self,
         state: &LedgerState,
-        (participants, is_first_attempt): (&ServerSet, bool),
+        (participants, round, index): (&ServerSet, Round, u32),
         shares: Option<MailboxShares>,
     ) -> PreviousPartition {
         let (partition, holders) = (state.find_next_partition(), self.dealers.intersection(participants));
         let has_dealers = partition.is_some_and(|partition| {
             holders.len() >= get_partition_quorum(state, &partition) + state.threshold / SPARE_DEALER_DIVISOR
         });
-        let reshare_policy = match (is_first_attempt && has_dealers, self.needs_holders) {
+        let addition_count = state.partition_records.addition_count;
+        let is_needed = self.needs_holders || addition_count >= RESHARE_ADDITION_COUNT;
+        let reshare_policy = match (state.is_first_attempt(round, index) && has_dealers, is_needed) {
             (false, _) => ResharePolicy::Never,
             (true, false) => ResharePolicy::IfLayoutDiffers,
             (true, true) => ResharePolicy::Always,
         };
         let sums = partition.map(|Partition { layout, .. }| PreviousMailboxes { layout, holders, shares });
-        PreviousPartition { sums, reshare_policy }
+        PreviousPartition { sums, reshare_policy, allows_addition: addition_count < MAX_ADDITION_COUNT }
     }
 
     /// Returns the partition of `attempt`, of which this server has `shares`, if the mailboxes have partitions.
@@ -80,7 +87,8 @@ impl PartitionPlan {
         let mut has_partitions = has_partitions(state.get_parameters().client_capacity, state.threshold);
         #[cfg(feature = "lab")]
         attempt.context.observer.intercept_partition_use(&mut has_partitions);
-        has_partitions.then(|| self.describe_partition(state, (participants, attempt.id.index == 0), shares))
+        has_partitions
+            .then(|| self.describe_partition(state, (participants, attempt.id.round, attempt.id.index.into()), shares))
     }
 }
 
@@ -91,26 +99,45 @@ mod tests {
 
     use super::*;
     use crate::ledger::tests::create_genesis_state;
-    use crate::ledger::tests::partitions::run_turns;
+    use crate::ledger::tests::partitions::{create_turn_block, run_turns};
 
     #[test]
     fn only_a_first_attempt_with_spare_capacity_and_dealers_reshares_a_partition() {
         // The dealer quorum is 41.
         let mut state = create_genesis_state(100);
-        run_turns(&mut state, PartitionUpdate::Added, false);
-        for (holder_count, is_first_attempt, has_spare_capacity, expected) in [
-            (85, true, true, (ResharePolicy::IfLayoutDiffers, false)),
-            (84, true, true, (ResharePolicy::Always, false)),
-            (84, false, true, (ResharePolicy::Never, false)),
-            (61, true, false, (ResharePolicy::Never, false)),
-            (60, true, false, (ResharePolicy::Never, true)),
-            (46, true, true, (ResharePolicy::Always, true)),
-            (45, true, true, (ResharePolicy::Never, true)),
+        run_turns(&mut state, PartitionUpdate::Reshared, false);
+        let next_round = state.get_committed_round() + 1;
+        let [first, retry, later] = [(next_round, 0), (next_round, 1), (next_round + 1, 0)];
+        for (holder_count, (round, index), has_spare_capacity, expected) in [
+            (85, first, true, (ResharePolicy::IfLayoutDiffers, false)),
+            (84, first, true, (ResharePolicy::Always, false)),
+            (84, retry, true, (ResharePolicy::Never, false)),
+            (84, later, true, (ResharePolicy::Never, false)),
+            (61, first, false, (ResharePolicy::Never, false)),
+            (60, first, false, (ResharePolicy::Never, true)),
+            (46, first, true, (ResharePolicy::Always, true)),
+            (45, first, true, (ResharePolicy::Never, true)),
         ] {
             let holders = (0..holder_count).map(ServerId).collect();
             let plan = PartitionPlan::from_holders(&state, holders, 100, has_spare_capacity);
-            let partition = plan.describe_partition(&state, (&state.get_member_set(), is_first_attempt), None);
+            let partition = plan.describe_partition(&state, (&state.get_member_set(), round, index), None);
             assert_eq!((partition.reshare_policy, plan.has_few_holders), expected, "holder_count is {holder_count}");
+        }
+    }
+
+    #[test]
+    fn eighth_addition_in_a_row_becomes_a_reshare_and_the_64th_is_not_allowed() {
+        let mut state = create_genesis_state(10);
+        for update in [PartitionUpdate::Reshared, PartitionUpdate::Omitted] {
+            run_turns(&mut state, update, false);
+            for count in 0..64 {
+                let (members, round) = (state.get_member_set(), state.get_committed_round() + 1);
+                let plan = PartitionPlan::from_holders(&state, members.clone(), 10, true);
+                let partition = plan.describe_partition(&state, (&members, round, 0), None);
+                let is_reshared = partition.reshare_policy == ResharePolicy::Always;
+                assert_eq!((is_reshared, partition.allows_addition), (count >= 7, count < 63), "count is {count}");
+                state = state.apply_block(&create_turn_block(&state, PartitionUpdate::Added, false)).unwrap();
+            }
         }
     }
 }
