@@ -291,6 +291,7 @@ impl MemoryNetwork {
             spare_dealer_count: get_spare_count(participants.len()),
             dealer_rotation: 0,
             dealer_delays: BTreeMap::new(),
+            slice_weights: None,
             has_recent_failure: false,
             is_robust: false,
             keys: keys.clone(),

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::error::require_argument;
 use crate::inbox::{Inbox, Kind, TAG_BYTES, encode_message};
-use crate::layer::SessionKeys;
+use crate::layer::{SessionKeys, SliceWeights};
 use crate::{Channel, Event, MpcError, Step, Timeouts, WaitRecord};
 
 const SALT_BYTES: usize = 4;
@@ -52,6 +52,9 @@ pub struct SessionConfig {
     pub dealer_rotation: u32,
     /// Moves servers back in the order of the dealers, or forward if negative. `i8::MAX` is the length of that order.
     pub dealer_delays: BTreeMap<ServerId, i8>,
+    /// The weights by which layers divide their dealings, if they do. Any weights are safe. A failed test of products then accuses
+    /// no dealer of a slice. A robust session ignores them.
+    pub slice_weights: Option<SliceWeights>,
     /// Whether an attempt has recently failed. Layers then wait for so many receivers that `threshold` can go silent.
     pub has_recent_failure: bool,
     /// Whether all holders deal and sign their dealings. That costs up to a third more bytes, and lets the servers
@@ -95,6 +98,8 @@ pub struct Session<C> {
     pub(crate) min_receiver_count: usize,
     /// The fewest live participants with which the attempt can succeed.
     pub(crate) min_live_count: usize,
+    /// Whether the leader has given up the slices of a layer.
+    pub(crate) has_stalled_slices: bool,
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,
     pub(crate) trace: Vec<WaitRecord>,
@@ -138,6 +143,7 @@ impl<C: Channel> Session<C> {
             required_holders: Default::default(),
             min_receiver_count: 0,
             min_live_count: 0,
+            has_stalled_slices: false,
             convicted: ServerSet::default(),
             trace: Vec::new(),
             pending_wait: None,
@@ -205,6 +211,16 @@ impl<C: Channel> Session<C> {
     /// [`Self::require_receivers`], it lets servers be late for a layer.
     pub fn require_live_servers(&mut self, count: usize) {
         self.min_live_count = count;
+    }
+
+    /// Sets [`SessionConfig::slice_weights`] for the following layers.
+    pub fn divide_dealings(&mut self, weights: SliceWeights) {
+        self.config.slice_weights = Some(weights);
+    }
+
+    /// Returns whether a layer had to be repeated without slices.
+    pub fn has_stalled_slices(&self) -> bool {
+        self.has_stalled_slices
     }
 
     /// Accuses `servers`, and bars them from dealing. All servers with this transcript must pass the same ones.

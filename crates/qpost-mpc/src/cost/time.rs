@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Traffic;
-use crate::layer::get_spare_count;
+use crate::layer::{SLICE_COUNT, get_spare_count};
 
 /// The dealings of one layer.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,7 @@ pub struct LinkRates {
     /// The lowest of a participant that is not light.
     min_download_rate: u64,
     light_count: usize,
+    has_slices: bool,
 }
 
 impl LinkRates {
@@ -36,13 +37,27 @@ impl LinkRates {
             light_count: upload_rates.len().saturating_sub(download_rates.len()),
             min_download_rate: download_rates.iter().copied().min().unwrap_or(u64::MAX),
             upload_rates,
+            has_slices: false,
         }
     }
 
-    /// Returns the rate of the slowest among the `dealer_count` fastest uplinks and half of the spare dealers.
+    /// Returns the rates of a session that [divides its dealings](crate::Session::divide_dealings).
+    pub fn with_slices(&self) -> Self {
+        Self { has_slices: true, ..self.clone() }
+    }
+
+    /// Returns the rate at which `dealer_count` dealers and half of the spare ones each send a whole dealing, or its equivalent
+    /// in slices.
     fn get_dealer_rate(&self, dealer_count: usize) -> u64 {
         let awaited_count = dealer_count + get_spare_count(self.upload_rates.len()) / 2;
-        self.upload_rates.iter().take(awaited_count).next_back().copied().unwrap_or(u64::MAX)
+        if !self.has_slices || awaited_count >= self.upload_rates.len() {
+            return self.upload_rates.iter().take(awaited_count).next_back().copied().unwrap_or(u64::MAX);
+        }
+        // A dealer finishes its slices one after the other, and the layer needs the earliest ones.
+        let scale_rate =
+            |rate: u64| (1..=SLICE_COUNT as u64).map(move |count| rate.saturating_mul(SLICE_COUNT as u64) / count);
+        let mut rates = Vec::from_iter(self.upload_rates.iter().copied().flat_map(scale_rate));
+        *rates.select_nth_unstable_by_key((SLICE_COUNT * awaited_count).saturating_sub(1), |&rate| Reverse(rate)).1
     }
 
     /// Returns the seconds until the dealers of `layer` have sent their dealings, and its receivers have received them.
@@ -83,6 +98,12 @@ mod tests {
     fn layer_waits_for_slow_uplinks_only_if_it_needs_their_dealings() {
         let rates = LinkRates::new([vec![10_000; 10], vec![40_000; 90]].concat(), &[80_000; 90]);
         assert_eq!([60, 88, 89, 100].map(|dealer_count| predict_seconds(dealer_count, &rates)), [2.0, 2.0, 8.0, 8.0]);
+    }
+
+    #[test]
+    fn slices_share_the_dealings_that_the_fast_uplinks_cannot_send_among_the_slow_ones() {
+        let rates = LinkRates::new([vec![10_000; 16], vec![40_000; 84]].concat(), &[800_000; 84]).with_slices();
+        assert_eq!([86, 90, 98].map(|dealer_count| predict_seconds(dealer_count, &rates)), [2.0, 4.0, 8.0]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use super::received::{ReceivedDealings, assemble_dealings};
 use super::relay::RelayEndpoint;
 use super::request::Dealings;
 use super::signatures::Purpose;
+use super::slices::find_equivalent_rate;
 use super::{Plan, Shared};
 use crate::inbox::Kind;
 use crate::quorum::Quorum;
@@ -47,12 +48,17 @@ pub(super) struct Agreement<'a, 'b> {
 /// them only if it has reported all of them with a nonce that is now part of the transcript.
 pub(super) type Agreed = (ServerSet, Shared<Vec<Dealings>>);
 
-/// A decision and the receiver's path, or `None` if the leader confirms its first decision on the same dealings.
+/// A decision and the receiver's path, or `None` if the leader confirms its first decision on the same dealings, or gives up
+/// the slices.
 type DecisionMessage = Option<(Decision, Vec<Digest>)>;
 
 impl<'a, 'b> Agreement<'a, 'b> {
     pub fn new<C: Channel>(session: &Session<C>, plan: &'a Plan<'a>, received: &'a mut ReceivedDealings<'b>) -> Self {
-        let ranking = Ranking::new(session, &plan.quorum, plan.is_exhaustive || session.config.is_robust);
+        let mut ranking = Ranking::new(session, &plan.quorum, plan.is_exhaustive || session.config.is_robust);
+        if plan.has_slices() {
+            // A slice has only its quorum and a few spares.
+            ranking.add_reserves(true);
+        }
         Self {
             plan,
             ranking,
@@ -68,9 +74,13 @@ impl<'a, 'b> Agreement<'a, 'b> {
         }
     }
 
-    /// Deals, and agrees on the dealers.
-    pub async fn deal_and_agree<C: Channel>(self, session: &mut Session<C>) -> Result<Agreed, MpcError> {
-        self.run_exchange(session).await?.ok_or(MpcError::LeaderMisbehaved(session.config.leader))
+    /// Deals, and agrees on the dealers. Returns `None` if the leader gives up the slices.
+    pub async fn deal_and_agree<C: Channel>(self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
+        let has_slices = self.plan.has_slices();
+        match self.run_exchange(session).await? {
+            None if !has_slices => Err(MpcError::LeaderMisbehaved(session.config.leader)),
+            agreed => Ok(agreed),
+        }
     }
 
     /// Agrees on a subset of `dealers`, whose dealings have been checked once, without those that their receivers have
@@ -92,8 +102,11 @@ impl<'a, 'b> Agreement<'a, 'b> {
     async fn run_exchange<C: Channel>(mut self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
         let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
         let candidates = participants.difference(&self.plan.skipped);
-        let (dealt_bytes, rate) =
-            (count_dealt_bytes(&self.plan.parts, candidates.len()), self.ranking.find_required_rate(session));
+        let dealt_bytes = count_dealt_bytes(&self.plan.parts, candidates.len());
+        let rate = match self.plan.has_slices() {
+            true => find_equivalent_rate(session, &self.plan.parts),
+            false => self.ranking.find_required_rate(session),
+        };
         let mut wait = session.start_wait_at_rate(self.plan.step, dealt_bytes, rate);
         wait.needs_leader = true;
         let result = self.wait_for_decision(session, &mut wait).await;
@@ -142,8 +155,10 @@ impl<'a, 'b> Agreement<'a, 'b> {
             // The dealing of a departed server may not have reached everybody, so a reserve replaces it.
             let unavailable = departed.union(&self.refused).union(&session.unresponsive_servers);
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
-            plan.quorum
-                .require_available(plan.step, &plan.holders.difference(&departed.difference(&self.received.dealers)))?;
+            if !plan.has_slices() {
+                let available = plan.holders.difference(&departed.difference(&self.received.dealers));
+                plan.quorum.require_available(plan.step, &available)?;
+            }
             let candidates = session.config.participants.difference(&plan.skipped);
             Quorum::from_count(&candidates, plan.min_receiver_count)
                 .require_available(plan.step, &candidates.difference(departed))?;
@@ -153,6 +168,10 @@ impl<'a, 'b> Agreement<'a, 'b> {
                 Quorum::from_count(participants, session.min_live_count).require_available(plan.step, &live_servers)?;
             }
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
+            if self.leader.is_some() && plan.has_slices() && self.have_slices_stalled(session, wait, &unavailable) {
+                session.broadcast_message(Step::Decision, Kind::Decision, &encode(&DecisionMessage::None));
+                continue;
+            }
             // Nobody continues without the leader, so it needs no majority to end the attempt.
             if wakeup == Wakeup::Timeout || (self.leader.is_some() && wait.has_voted()) {
                 return Err(plan
@@ -193,6 +212,16 @@ impl<'a, 'b> Agreement<'a, 'b> {
             }
             wakeup = session.wait_for_wakeup(wait).await;
         }
+    }
+
+    /// Returns whether some slice has lost its quorum, or the others are about to vote for the end of the attempt.
+    fn have_slices_stalled<C: Channel>(&self, session: &Session<C>, wait: &Wait, unavailable: &ServerSet) -> bool {
+        let (Timeouts { straggler, overdue, .. }, quorum) = (session.config.timeouts, &self.plan.quorum);
+        let max_timeout = overdue.saturating_sub(straggler);
+        let timeout =
+            if quorum.is_met_by(&self.received.dealers) { max_timeout } else { max_timeout.min(2 * straggler) };
+        !quorum.is_met_by(&self.plan.holders.difference(unavailable).union(&self.received.dealers))
+            || wait.get_stalled_time() >= timeout
     }
 
     fn take_decision<C: Channel>(&self, session: &mut Session<C>) -> Result<Option<DecisionMessage>, MpcError> {

@@ -34,6 +34,7 @@ pub(super) fn describe_masks(parts: &[Part], participant_count: usize, threshold
     Part {
         layout: Layout::new([1, CHALLENGE_COUNT, lanes], lanes, degree),
         source: None,
+        first_sharing: 0,
         sharing_count: 1 + required_count.div_ceil(honest_dealer_count),
         holders: parts.iter().fold(ServerSet::default(), |holders, part| holders.union(&part.holders)),
         min_dealer_count: 0,

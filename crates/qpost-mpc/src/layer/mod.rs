@@ -20,6 +20,7 @@ mod relay;
 mod request;
 mod shared;
 mod signatures;
+mod slices;
 mod syndromes;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,9 @@ pub use self::request::Request;
 pub use self::shared::Shared;
 pub use self::signatures::SessionKeys;
 pub(crate) use self::signatures::{DealingId, Purpose};
+pub(crate) use self::slices::SLICE_COUNT;
+pub use self::slices::SliceWeights;
+use self::slices::slice_part;
 use self::syndromes::remove_wrong_dealers;
 pub(crate) use self::zero_mask::{build_zero_mask, request_zero_mask};
 use crate::coin::Coin;
@@ -58,7 +62,7 @@ use crate::{Channel, MpcError, Session, SessionConfig, Step};
 pub(crate) struct Layer {
     /// The result of each request.
     pub results: Vec<Shared>,
-    /// The dealers of each request.
+    /// The dealers of each request. It is empty if the layer had slices.
     pub dealers: Vec<ServerSet>,
     /// The dealings of those dealers.
     pub dealings: Vec<Shared<Dealings>>,
@@ -95,12 +99,12 @@ pub(crate) async fn run_requests_for<C: Channel>(
     receivers: Option<&ServerSet>,
 ) -> Result<Layer, MpcError> {
     for is_exhaustive in [false, true] {
-        let mut plan = Plan::new(session, step, &requests, is_exhaustive)?;
-        let SessionConfig { participants, is_robust, .. } = &session.config;
-        plan.skipped = receivers
-            .filter(|receivers| !is_robust && receivers.intersection(participants).len() >= plan.min_receiver_count)
-            .map_or_else(ServerSet::default, |receivers| participants.difference(receivers));
-        let checked = plan.deal_and_check(session).await?;
+        let skip_others = |plan: &mut Plan, SessionConfig { participants, is_robust, .. }: &SessionConfig| {
+            plan.skipped = receivers
+                .filter(|receivers| !is_robust && receivers.intersection(participants).len() >= plan.min_receiver_count)
+                .map_or_else(ServerSet::default, |receivers| participants.difference(receivers));
+        };
+        let (plan, checked) = deal_and_check(session, (step, &requests), is_exhaustive, skip_others).await?;
         if checked.has_zero_syndromes {
             return Ok(plan.combine_dealings(checked));
         }
@@ -117,8 +121,7 @@ pub(crate) async fn try_requests<C: Channel>(
     step: Step,
     requests: Vec<Request>,
 ) -> Result<Option<Layer>, MpcError> {
-    let plan = Plan::new(session, step, &requests, false)?;
-    let checked = plan.deal_and_check(session).await?;
+    let (plan, checked) = deal_and_check(session, (step, &requests), false, |_, _| {}).await?;
     Ok(checked.has_zero_syndromes.then(|| plan.combine_dealings(checked)))
 }
 
@@ -129,11 +132,31 @@ pub(crate) async fn collect_all_dealings<C: Channel>(
     step: Step,
     requests: Vec<Request>,
 ) -> Result<(ServerSet, Vec<Shared<Dealings>>, Coin), MpcError> {
-    let mut plan = Plan::new(session, step, &requests, true)?;
     // Honest dealers may hold two sharings of one client, and a syndrome would reveal their difference.
-    plan.parts.iter_mut().for_each(|part| part.has_syndromes = false);
-    let checked = plan.deal_and_check(session).await?;
+    let omit_syndromes = |plan: &mut Plan, _: &_| plan.parts.iter_mut().for_each(|part| part.has_syndromes = false);
+    let (_, checked) = deal_and_check(session, (step, &requests), true, omit_syndromes).await?;
     Ok((checked.dealers, checked.dealings.unzip_all().skip(1).collect(), checked.coin))
+}
+
+/// Deals and checks `requests`, after `adjust_plan` has changed their plan.
+///
+/// If the leader gives up a layer with slices, the session has no further ones. The layer is then dealt again, with fresh
+/// sharings and masks. No server opens a check of the first dealings under this transcript.
+async fn deal_and_check<'a, C: Channel>(
+    session: &mut Session<C>,
+    (step, requests): (Step, &'a [Request]),
+    is_exhaustive: bool,
+    adjust_plan: impl Fn(&mut Plan, &SessionConfig),
+) -> Result<(Plan<'a>, Checked), MpcError> {
+    loop {
+        let mut plan = Plan::new(session, step, requests, is_exhaustive)?;
+        adjust_plan(&mut plan, &session.config);
+        let result = plan.run_exchanges(session).await;
+        match session.abort_on_error(result)? {
+            Some(checked) => return Ok((plan, checked)),
+            None => session.has_stalled_slices = true,
+        }
+    }
 }
 
 /// Removes the last `N` of `results`, which has one entry per request.
@@ -146,8 +169,10 @@ pub(crate) fn take_array<T, const N: usize>(results: &mut Vec<T>) -> [T; N] {
 struct Plan<'a> {
     step: Step,
     requests: &'a [Request],
-    /// The masks, and then one part for each request.
+    /// The masks, and then one part for each request or each of its slices.
     parts: Vec<Part>,
+    /// The request of each part but the masks.
+    request_indices: Vec<usize>,
     /// The servers that may deal some part.
     holders: ServerSet,
     /// The participants that receive no shares.
@@ -179,7 +204,19 @@ impl<'a> Plan<'a> {
         session.require_running()?;
         let (config, threshold) = (&session.config, session.config.threshold);
         let candidates = config.participants.difference(&session.convicted);
-        let mut parts = Vec::from_iter(requests.iter().map(|request| request.describe_part(&candidates, threshold)));
+        // The location of wrong dealers needs each one's dealing of a whole request.
+        let is_divided =
+            !(is_exhaustive || config.is_robust || session.has_stalled_slices || step == Step::ProductCheck);
+        let describe_parts = |(index, request): (usize, &Request)| {
+            let part = request.describe_part(&candidates, threshold);
+            let parts = match config.slice_weights.as_ref().filter(|_| is_divided) {
+                Some(weights) => slice_part(session, weights, part),
+                None => vec![part],
+            };
+            parts.into_iter().map(move |part| (index, part))
+        };
+        let (request_indices, mut parts): (Vec<_>, Vec<_>) =
+            requests.iter().enumerate().flat_map(describe_parts).unzip();
         parts
             .insert(0, describe_masks(&parts, config.participants.len(), threshold, 1 + usize::from(config.is_robust)));
         let mut quorum = Quorum::default();
@@ -188,7 +225,11 @@ impl<'a> Plan<'a> {
             .max(config.get_transcript_quorum())
             .max(session.min_receiver_count);
         let (holders, skipped) = (parts[0].holders.clone(), ServerSet::default());
-        Ok(Self { step, requests, holders, skipped, parts, quorum, min_receiver_count, is_exhaustive })
+        Ok(Self { step, requests, holders, skipped, parts, request_indices, quorum, min_receiver_count, is_exhaustive })
+    }
+
+    fn has_slices(&self) -> bool {
+        self.request_indices.len() > self.requests.len()
     }
 
     /// Returns the highest degree of any part.
@@ -207,21 +248,19 @@ impl<'a> Plan<'a> {
 
     fn create_secrets(&self, part_index: usize, rng: &mut ChaCha20Rng) -> Option<Matrix> {
         match part_index.checked_sub(1) {
-            Some(index) => self.requests[index].create_secrets(&self.parts[part_index], rng),
+            Some(index) => self.requests[self.request_indices[index]].create_secrets(&self.parts[part_index], rng),
             None => Some(self.parts[0].draw_secrets(rng)),
         }
     }
 
-    async fn deal_and_check<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
-        let result = self.run_exchanges(session).await;
-        session.abort_on_error(result)
-    }
-
     /// Deals and checks. If that locates dealers of wrong shares, a robust session checks the other dealings again.
-    async fn run_exchanges<C: Channel>(&self, session: &mut Session<C>) -> Result<Checked, MpcError> {
+    /// Returns `None` if the leader gives up the slices.
+    async fn run_exchanges<C: Channel>(&self, session: &mut Session<C>) -> Result<Option<Checked>, MpcError> {
         session.extend_transcript(&(&self.parts, &self.skipped));
         let mut received = ReceivedDealings::new(session, &self.parts, &self.skipped);
-        let agreed = Agreement::new(session, self, &mut received).deal_and_agree(session).await?;
+        let Some(agreed) = Agreement::new(session, self, &mut received).deal_and_agree(session).await? else {
+            return Ok(None);
+        };
         let dealers = agreed.0.clone();
         let mut result = check_dealings(session, self, Some(&received), agreed).await;
         if session.config.is_robust {
@@ -235,11 +274,23 @@ impl<'a> Plan<'a> {
                 exchange_endorsements(session, Step::Confirmation).await?;
             }
         }
-        Ok(result?.0)
+        Ok(Some(result?.0))
     }
 
     fn combine_dealings(&self, Checked { dealers, dealings, coin, .. }: Checked) -> Layer {
         let mut layer = Layer { results: Vec::new(), dealers: Vec::new(), dealings: Vec::new(), coin };
+        if self.has_slices() {
+            let mut first_part = 1;
+            for slices in self.request_indices.chunk_by(PartialEq::eq) {
+                let (part, range) = (&self.parts[first_part], first_part..first_part + slices.len());
+                first_part = range.end;
+                layer.results.push(dealings.as_ref().map(|dealings| match part.source {
+                    Some(source) => part.combine_slices(source, &dealings[range]),
+                    None => part.combine_dealings(&dealings[range.start]),
+                }));
+            }
+            return layer;
+        }
         for (part, dealings) in self.parts.iter().zip(dealings.unzip_all()).skip(1) {
             let dealers = dealers.intersection(&part.holders);
             layer.results.push(dealings.as_ref().map(|dealings| part.combine_dealings(dealings)));

@@ -77,7 +77,8 @@ impl Request {
             None => (layout.get_share_count().div_ceil(degree + 1), get_dealer_quorum(threshold, degree)),
         };
         let holders = self.source.as_ref().map_or(candidates, Shared::get_holders).intersection(candidates);
-        Part { layout, source, sharing_count, holders, min_dealer_count, has_syndromes: self.has_syndromes }
+        let has_syndromes = self.has_syndromes;
+        Part { layout, source, first_sharing: 0, sharing_count, holders, min_dealer_count, has_syndromes }
     }
 
     /// Returns this server's secrets of `part`, with one row per lane and one column per sharing, if it holds the source.
@@ -85,20 +86,25 @@ impl Request {
         let Some(source) = &self.source else { return Some(part.draw_secrets(rng)) };
         let source = source.as_ref().into_held()?;
         let mut secrets = Vec::with_capacity(part.sharing_count * self.lanes);
-        for plane in source.get_shares().chunks(source.get_layout().row_count.max(1)) {
-            secrets.extend_from_slice(plane);
+        let planes = source.get_shares().chunks(source.get_layout().row_count.max(1));
+        for values in
+            planes.flat_map(|plane| plane.chunks(self.lanes)).skip(part.first_sharing).take(part.sharing_count)
+        {
+            secrets.extend_from_slice(values);
             secrets.resize(secrets.len().next_multiple_of(self.lanes), Fp::ZERO);
         }
         Some(Matrix::from_vec(part.sharing_count, self.lanes, secrets).transpose())
     }
 }
 
-/// The public description of the sharings that each dealer contributes to one request.
+/// The public description of the sharings that each dealer contributes to one request, or to one of its slices.
 #[derive(Clone, serde::Serialize)]
 pub(super) struct Part {
     /// The layout of the result.
     pub layout: Layout,
     pub source: Option<Layout>,
+    /// The index of its first sharing among those of the request.
+    pub first_sharing: usize,
     pub sharing_count: usize,
     /// The servers that may deal.
     pub holders: ServerSet,
@@ -128,6 +134,15 @@ impl Part {
             return Tensor::from_fn(self.layout, |_, _, _| shares.next().unwrap_or_default());
         };
         self.arrange_outputs(source, &dealings.interpolate_lanes(source.degree + 1, source.get_used_lanes()))
+    }
+
+    /// Like [`Self::combine_dealings`], from the dealings of each slice of the request, which has `source`.
+    pub fn combine_slices(&self, source: Layout, slices: &[Dealings]) -> Tensor {
+        let interpolate = |dealings: &Dealings| dealings.interpolate_lanes(source.degree + 1, source.get_used_lanes());
+        let (outputs, lane_count) = (Vec::from_iter(slices.iter().map(interpolate)), source.get_used_lanes().len());
+        let rows = Vec::from_iter((0..lane_count).flat_map(|lane| outputs.iter().map(move |slice| slice.row(lane))));
+        let sharing_count = outputs.iter().map(Matrix::column_count).sum();
+        self.arrange_outputs(source, &Matrix::from_vec(lane_count, sharing_count, rows.concat()))
     }
 
     /// Arranges `outputs`, which has one row per lane of `source` and one column per sharing, as the result.
@@ -166,7 +181,8 @@ impl Dealings {
     pub fn combine_dealers(mut self, holders: ServerSet, source: Layout, layout: Layout) -> Tensor {
         self.retain_dealers(&holders);
         let (sharing_count, min_dealer_count) = (self.shares.column_count(), source.degree + 1);
-        Part { layout, source: Some(source), sharing_count, holders, min_dealer_count, has_syndromes: false }
+        let (source, first_sharing) = (Some(source), 0);
+        Part { layout, source, first_sharing, sharing_count, holders, min_dealer_count, has_syndromes: false }
             .combine_dealings(&self)
     }
 

@@ -117,6 +117,53 @@ async fn only_a_quorum_and_the_spare_dealers_deal() {
     assert!(start.elapsed() < TIMEOUTS.tick && fixture.take_accusations().is_empty());
 }
 
+/// Returns a fixture with slices, in which the servers from 16 on have a quarter of the others' weight.
+fn create_sliced_fixture(interceptor: impl FnMut(&mut Envelope) -> Action + Send + 'static) -> Fixture {
+    let mut fixture = Fixture::new(interceptor);
+    let weights = SliceWeights::from_iter((16..SERVER_COUNT).map(|id| (ServerId(id), 64)));
+    fixture.network.set_configuration(move |config| config.slice_weights = Some(weights.clone()));
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn slices_divide_the_bytes_by_weight_and_need_no_tick() {
+    let (mut fixture, start) = (create_sliced_fixture(|_| Action::Deliver), Instant::now());
+    fixture.assert_success(0..0).await;
+    let sent_bytes = fixture.network.get_sent_bytes();
+    for step in &STEPS[..2] {
+        let [fast_bytes, slow_bytes] = [1, 39].map(|id| sent_bytes[&(ServerId(id), *step)]);
+        assert!(2 * slow_bytes < fast_bytes, "{step:?}: {slow_bytes} and {fast_bytes} bytes");
+    }
+    assert!(start.elapsed() < TIMEOUTS.tick && fixture.take_accusations().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn syndromes_detect_wrong_values_in_every_single_slice() {
+    for plane in 0..SHAPE[0] {
+        let mut fixture = create_sliced_fixture(|_| Action::Deliver);
+        // These deal nearly every slice, so each plane has a wrong dealer.
+        for id in collect_servers(1..5).iter() {
+            fixture.shares.get_mut(&id).unwrap().get_plane_mut(plane % 2, plane)[0] += Fp::ONE;
+        }
+        assert!(fixture.run_layers().await.values().all(Result::is_ok), "plane {plane}");
+        let accused = &fixture.take_accusations()[&ServerId(39)];
+        assert!(!accused.is_empty() && accused.is_subset(&collect_servers(1..5)), "plane {plane}: {accused:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn layer_whose_slices_stall_is_repeated_without_them() {
+    for silent_step in [STEPS[0], STEPS[1]] {
+        let mut fixture = create_sliced_fixture(move |envelope| match envelope.step == silent_step {
+            true if (1..=8).contains(&envelope.sender.0) => Action::Silence,
+            _ => Action::Deliver,
+        });
+        let start = Instant::now();
+        fixture.assert_success(0..0).await;
+        assert!(start.elapsed() < 6 * TIMEOUTS.straggler, "{silent_step:?} took {:?}", start.elapsed());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn stalled_messages_of_every_kind_are_pulled() {
     for seed in 0..10 {

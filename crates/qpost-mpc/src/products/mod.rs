@@ -32,8 +32,10 @@ pub(crate) struct ProductChecks {
     precondition: Equation,
     /// The masks of the test, from the latest layer with products.
     lane_masks: Option<Shared>,
-    /// What each dealer has dealt, which is tested only if an equation fails.
+    /// What each dealer of a layer without slices has dealt, which is tested only if an equation fails.
     claims: Vec<Claim>,
+    /// Whether a result awaits the test.
+    has_untested_results: bool,
     lanes: usize,
 }
 
@@ -109,6 +111,7 @@ impl ProductChecks {
             if !session.config.is_robust || self.test_equations(session, Vec::new()).await?.is_some() {
                 return Ok(results);
             }
+            self.has_untested_results = false;
             let wrong_dealers = find_wrong_dealers(session, std::mem::take(&mut self.claims), self.lanes).await?;
             if wrong_dealers.is_empty() {
                 return Err(MpcError::NonzeroSyndrome);
@@ -168,7 +171,8 @@ impl ProductChecks {
             .map(|(source, &(_, lanes))| Request::transpose(source, lanes).defer_value_check());
         let requests = deferred.chain(requests).collect();
         let layer = run_requests(session, step, requests).await?;
-        for (index, (factors, _)) in products.iter().enumerate() {
+        self.has_untested_results |= !products.is_empty();
+        for (index, (factors, _)) in products.iter().enumerate().take(layer.dealers.len()) {
             let (dealers, layouts) =
                 (layer.dealers[index].clone(), [source_layouts[index], layer.results[index].get_layout()]);
             let stream = &mut layer.coin.create_stream(&format!("product {index}"));
@@ -183,7 +187,7 @@ impl ProductChecks {
         session: &mut Session<C>,
         requests: Vec<Request>,
     ) -> Result<Option<Vec<Shared>>, MpcError> {
-        let Some(lane_masks) = self.lane_masks.take() else { return Ok(self.claims.is_empty().then(Vec::new)) };
+        let Some(lane_masks) = self.lane_masks.take() else { return Ok((!self.has_untested_results).then(Vec::new)) };
         let [equation, precondition] = [&mut self.equation, &mut self.precondition].map(std::mem::take);
         #[cfg(test)]
         let precondition = if tests::HAS_SECRET_FACTORS.get() { precondition } else { Equation::default() };
@@ -191,6 +195,7 @@ impl ProductChecks {
             test_equation_with_requests(session, [&equation, &precondition], lane_masks, self.lanes, requests).await?;
         if results.is_some() {
             self.claims.clear();
+            self.has_untested_results = false;
         }
         Ok(results)
     }
@@ -209,7 +214,9 @@ impl ProductChecks {
         if let Some(results) = self.test_equations(session, requests).await? {
             return Ok(results);
         }
-        find_wrong_dealers(session, self.claims, self.lanes).await?;
+        if !self.claims.is_empty() {
+            find_wrong_dealers(session, self.claims, self.lanes).await?;
+        }
         Err(MpcError::NonzeroSyndrome)
     }
 }

@@ -115,6 +115,26 @@ async fn deliver_with_lanes(
 }
 
 #[tokio::test(start_paused = true)]
+async fn wrong_value_in_a_slice_of_any_deferred_reshare_fails_the_attempt_and_accuses_no_honest_server() {
+    let preparations = create_preparations().await;
+    // The Byzantine servers deal every slice.
+    let weights = BTreeMap::from_iter(list_servers().difference(&list_byzantine_servers()).iter().map(|id| (id, 60)));
+    for injected in RESHARES.map(Some).into_iter().chain([None]) {
+        INJECTED_ERROR.set(injected.map(|(step, index)| InjectedError {
+            dealers: list_byzantine_servers(),
+            step,
+            index,
+        }));
+        let (mut network, weights) = (MemoryNetwork::new(1), weights.clone());
+        network.set_configuration(move |config| config.slice_weights = Some(weights.clone()));
+        let results = deliver_cells(&mut network, &preparations, false).await;
+        let expected = injected.map(|_| &MpcError::NonzeroSyndrome);
+        assert!(results.values().all(|result| result.as_ref().err() == expected), "{injected:?}");
+        assert!(network.take_evidence().iter().all(|(_, own)| own.accused.is_subset(&list_byzantine_servers())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn wrong_value_in_any_deferred_reshare_fails_the_attempt_and_accuses_only_its_dealers() {
     let preparations = create_preparations().await;
     for (step, index) in RESHARES {

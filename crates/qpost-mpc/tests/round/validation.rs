@@ -166,6 +166,19 @@ async fn wrong_shares_inside_and_outside_the_incomplete_submissions_are_correcte
 }
 
 #[tokio::test(start_paused = true)]
+async fn rounds_with_slices_and_half_of_the_product_lanes_correct_and_deliver_their_cells() {
+    let mut world = World::new(40, 9, 10);
+    let weights = qpost_mpc::layer::SliceWeights::from_iter(world.servers.iter().zip((0..=255).step_by(6)));
+    world.network.set_configuration(move |config| config.slice_weights = Some(weights.clone()));
+    world.lanes.product /= 2;
+    world.run_round(30, 20).await;
+    let (messages, mut group) = create_incomplete_group(&mut world);
+    randomize_sharing(&mut world, &mut group, 5, 20);
+    corrupt_shares(&mut group, 39, [7]);
+    assert_rejections(&mut world, &[group], messages, &[5]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn constraints_apply_to_corrected_cells() {
     let mut world = World::new(20, 4, 7);
     let messages = world.create_messages(10, 10);

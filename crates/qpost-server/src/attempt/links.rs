@@ -74,6 +74,14 @@ impl Links {
         slow_uplinks.iter().map(|id| (id, self.0[&id].bytes_per_second.max(floor))).collect()
     }
 
+    /// Returns the [weight](qpost_mpc::layer::SliceWeights) of each of `participants`. The faster half deals every slice in any case.
+    pub fn compute_slice_weights(&self, participants: &ServerSet) -> Vec<u8> {
+        let median = self.find_ranked_rate(self.0.len() / 2, |status| status.bytes_per_second).max(1);
+        let scale_rate =
+            |status: &LinkStatus| u128::from(status.bytes_per_second) * u128::from(u8::MAX) / u128::from(median);
+        participants.iter().map(|id| self.0.get(&id).map_or(0, scale_rate).try_into().unwrap_or(u8::MAX)).collect()
+    }
+
     /// Returns the input of the cost model.
     pub fn describe_rates(&self, light_servers: &ServerSet) -> LinkRates {
         let receivers = self.0.iter().filter(|&(&id, _)| !light_servers.contains(id));

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use qpost_mpc::cost::LinkRates;
 use qpost_protocol::codec::{decode, encode, hash_value};
-use qpost_protocol::{Digest, ServerId, ServerSet};
+use qpost_protocol::{Digest, Round, ServerId, ServerSet};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -33,6 +33,9 @@ const OUTAGE_ROBUST_FAILURE_COUNT: u32 = 4;
 const ORDINARY_ATTEMPT_PERIOD: u32 = 3;
 /// Attempts are robust if more servers have open accusations than the threshold divided by this.
 const TOLERATED_VICTIM_DIVISOR: usize = 4;
+
+/// The rounds without slices after they have stalled. Servers that announce more than they send cause that.
+const UNSLICED_ROUNDS: Round = 8;
 
 /// A leader's decision.
 #[derive(Serialize, Deserialize)]
@@ -311,6 +314,17 @@ impl Attempt<'_> {
     /// Returns the announced rates of the participants in `roles`.
     pub fn collect_link_rates(&self, roles: &Roles) -> LinkRates {
         self.driver.inbox.state.lock().collect_links(&roles.participants).describe_rates(&roles.light_servers)
+    }
+
+    /// Returns the weights by which the participants in `roles` can divide their dealings.
+    ///
+    /// There are none after a failed check, whose cause a layer with slices does not locate, or if slices have recently stalled.
+    pub fn compute_slice_weights(&self, roles: &Roles) -> Option<Vec<u8>> {
+        let has_stalled =
+            self.driver.slice_stall_round.lock().is_some_and(|round| self.id.round <= round + UNSLICED_ROUNDS);
+        let links = self.driver.inbox.state.lock().collect_links(&roles.participants);
+        (!has_stalled && !*self.driver.has_failed_check.lock())
+            .then(|| links.compute_slice_weights(&roles.participants))
     }
 
     fn find_reporters(&self, state: &InboxState, members: &ServerSet) -> ServerSet {

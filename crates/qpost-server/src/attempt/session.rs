@@ -59,6 +59,7 @@ impl Attempt<'_> {
             spare_dealer_count: get_spare_count(manifest.participants.len()),
             dealer_rotation: (self.id.round as u32).wrapping_add(self.id.index.into()),
             dealer_delays: manifest.participants.iter().zip(manifest.dealer_delays.iter().copied()).collect(),
+            slice_weights: None,
             has_recent_failure: *self.driver.failure_count.lock() > 0
                 || self.driver.history.has_recent_failure(self.id.round),
             is_robust: manifest.is_robust,
@@ -103,6 +104,9 @@ impl Drop for AttemptSession<'_> {
         let (attempt, trace) = (self.attempt, self.session.get_trace());
         attempt.driver.evidence.add_accused(&self.session.get_evidence().accused);
         attempt.driver.history.record_corrected_dealers(attempt.id.round, self.session.get_corrected_dealers());
+        if self.session.has_stalled_slices() {
+            *attempt.driver.slice_stall_round.lock() = Some(attempt.id.round);
+        }
         let senders = self.session.get_over_budget_senders();
         if !senders.is_empty() {
             tracing::warn!(round = attempt.id.round, ?senders, "dropped early messages above the computation's quota");

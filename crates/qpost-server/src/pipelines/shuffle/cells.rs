@@ -144,6 +144,9 @@ pub async fn run_shuffle(
         mailboxes
             .recover_commit((rounds, state), (&mut session, usual_lanes), held_mailboxes, &mut destination)
             .await?;
+        if let Some(weights) = &workload.slice_weights {
+            session.divide_dealings(participants.iter().zip(weights.iter().copied()).collect());
+        }
         Ok(shuffle_cells(&mut session, lanes, groups, preparations, destination).await?)
     };
     let (output, rejections) = attempt.run_with_comparison(manifest.leader, &report, comparisons, shuffle).await?;

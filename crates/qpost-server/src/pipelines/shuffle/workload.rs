@@ -1,4 +1,4 @@
-//! The rounds that an attempt covers, and its product lanes. The leader chooses both for the announced links.
+//! The rounds that an attempt covers, its product lanes and its slices. The leader chooses them for the announced links.
 //!
 //! An attempt covers the pending submissions up to its *last round*, which its result names as the committed round. Later rounds
 //! are *deferred*: no commit has omitted them, and the next attempt follows at once.
@@ -25,6 +25,8 @@ const TIME_BUDGET_DIVISOR: u32 = 2;
 const MAX_TIME_PER_CELL_FACTOR: f64 = 1.25;
 /// The clients with only deferred submissions may number the covered submissions divided by this. Servers count them as omitted.
 const UNCOVERED_CLIENT_DIVISOR: usize = 40;
+/// Slices have few spare dealers, so they must shorten the predicted time by this much, and by its part divided by the other value.
+const MIN_SLICE_GAIN: (Duration, u32) = (Duration::from_secs(1), 8);
 /// The most last rounds that a leader evaluates besides the attempt's own.
 const MAX_EARLIER_CHOICES: usize = 4;
 
@@ -37,6 +39,8 @@ pub struct Workload {
     pub last_round: Round,
     /// The lanes of products, which have no effect on the threshold, on stored lanes or on holder quorums.
     pub product_lanes: usize,
+    /// The weight of each participant, if the layers divide their dealings.
+    pub slice_weights: Option<Vec<u8>>,
     pub preparations: PreparationHolders,
 }
 
@@ -118,13 +122,26 @@ impl Workload {
     ) -> Self {
         let (state, rates) = (attempt.state, &attempt.collect_link_rates(roles));
         let max_dealing_bytes = if allows_fewer_lanes(roles, are_wide) { get_max_dealing_bytes(state) } else { 0 };
+        let slice_weights = attempt.compute_slice_weights(roles).filter(|_| allows_fewer_lanes(roles, are_wide));
         let evaluate_round = |last_round| {
             let covered = cut_submissions(submissions, last_round);
             let preparations = select_preparations(count_submissions(&covered));
             let size = describe_size(state, roles.participants.len(), &covered, &preparations);
-            let (product_lanes, time) = size.choose_product_lanes(usual_lanes, rates, max_dealing_bytes);
-            tracing::debug!(last_round, size.cell_count, product_lanes, ?time, "predicted a shuffle's transfers");
-            (Self { last_round, product_lanes, preparations }, (size.cell_count, time))
+            let choose_lanes = |rates: &_| size.choose_product_lanes(usual_lanes, rates, max_dealing_bytes);
+            let whole @ (_, whole_time) = choose_lanes(rates);
+            let max_time = whole_time.saturating_sub(MIN_SLICE_GAIN.0.max(whole_time / MIN_SLICE_GAIN.1));
+            let sliced = slice_weights.as_ref().map(|_| choose_lanes(&rates.with_slices()));
+            let sliced = sliced.filter(|&(_, time)| time < max_time);
+            let ((product_lanes, time), slice_weights) = (sliced.unwrap_or(whole), sliced.and(slice_weights.clone()));
+            tracing::debug!(
+                last_round,
+                size.cell_count,
+                product_lanes,
+                ?time,
+                ?whole_time,
+                "predicted a shuffle's transfers"
+            );
+            (Self { last_round, product_lanes, slice_weights, preparations }, (size.cell_count, time))
         };
         let last_rounds = list_last_rounds(submissions, state.get_last_sealed_round(), attempt.id.round);
         let (mut choices, predictions): (Vec<_>, Vec<_>) = last_rounds.into_iter().map(evaluate_round).unzip();
