@@ -7,7 +7,8 @@ use qpost_lab::check::{Promise, Verdict, check_history};
 use qpost_lab::record::Record;
 use qpost_lab::report::{Report, Resumption};
 use qpost_lab::simulate::{LinkOptions, SimulationOptions, simulate_seeds};
-use qpost_lab::workload::Scenario;
+use qpost_lab::workload::{Scenario, Workload};
+use serde_json::json;
 
 fn simulate_scenario(scenario: Scenario, seeds: Range<u64>) -> Vec<(u64, Verdict)> {
     simulate_with_clients(scenario, seeds, 6)
@@ -90,17 +91,21 @@ fn mass_loss_keeps_every_promise() {
     }
 }
 
-#[test]
-#[ignore = "takes over 10 minutes"]
-fn every_recipient_reads_new_mail_within_six_rounds_of_a_mass_loss_on_full_links() {
-    let links = LinkOptions {
+fn create_full_links() -> LinkOptions {
+    LinkOptions {
         round_trip_millis: Some(100),
         link_mbit_per_second: NonZeroU32::new(4),
         slow_link_mbit_per_second: NonZeroU32::new(1),
         loss_percent: 1.0,
         processing_time: true,
         ..Default::default()
-    };
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 minutes"]
+fn every_recipient_reads_new_mail_within_six_rounds_of_a_mass_loss_on_full_links() {
+    let links = create_full_links();
     let options = SimulationOptions {
         scenario: Some(Scenario::MassLoss),
         servers: 100,
@@ -138,4 +143,37 @@ fn client_skips_no_round_after_that_of_a_clock_step() {
 #[test]
 fn sleep_turns_keep_every_promise() {
     assert_promises(Scenario::SleepTurns, 0..1);
+}
+
+/// Returns a workload of 40 servers and 80 clients. One server is replaced, then 12 fast ones lose power during a shuffle, and
+/// then each client sends a message.
+fn create_outage_workload() -> Workload {
+    let mut lines = vec![
+        json!({"type": "header", "name": "outage", "servers": 40, "clients": 80, "rounds": 7}),
+        json!({"type": "server_kill", "round": 0, "offset": 0.4, "server": 0}),
+        json!({"type": "server_join", "round": 0, "offset": 0.4}),
+    ];
+    // Every tenth server has the slow link.
+    let lost_servers = (26..39).filter(|server| server % 10 != 9);
+    lines.extend(
+        lost_servers.map(|server| json!({"type": "server_pause", "round": 1, "offset": 0.06, "server": server})),
+    );
+    lines.extend(
+        (0..80).map(|from| json!({"type": "send", "round": 2, "from": from, "to": (from + 1) % 80, "bytes": 300})),
+    );
+    let lines = Vec::from_iter(lines.iter().map(ToString::to_string));
+    Workload::parse_bytes(lines.join("\n").as_bytes()).expect("the workload is valid")
+}
+
+#[test]
+fn everybody_sends_and_reads_within_six_rounds_of_a_loss_of_30_percent_on_uneven_links() {
+    let options =
+        SimulationOptions { round_seconds: 60, max_drain_rounds: 0, links: create_full_links(), ..Default::default() };
+    let create_report = |record: Record| Report::from_run(&record, &record.assemble_history());
+    let (_, report) =
+        simulate_seeds(0..1, Some(&create_outage_workload()), &options, |_, _, record| record.map(create_report))
+            .remove(0);
+    let Report { verdict, resumptions, .. } = report.unwrap();
+    assert_all_read(0, &verdict);
+    assert!(matches!(resumptions[..], [Resumption { sender_count: 80, recipient_count: 80, .. }]), "{resumptions:?}");
 }
