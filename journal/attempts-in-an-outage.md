@@ -27,6 +27,8 @@ At 500 servers, a retry also omitted 13 servers whose entries were queued, and a
 | **Robust attempts wait for four failures** if there are under t spare servers, no accusation and no failed check. | Robustness serves progress only. Byzantine servers that stay away to cause this condition gain two ordinary attempts. |
 | **A layer that needs a slow dealer allows for its rate.** The slowest uplinks deal last. | No timeout assumes under a quarter of the rate of the slowest server but t. |
 | **The results wait for a commit quorum** until the leader is overdue. | With fewer receivers the attempt fails anyway. |
+| **Slices.** Each request is cut into 16 ranges of sharings, whose dealers follow from the manifest's weights. | Each slice is a part of the layer, with its own dealer quorum, syndromes and transcript entry. A repeated layer has fresh sharings, masks and coin. The test of products covers the whole result. It cannot locate the dealer of a slice, so 8 rounds after a failed check have none. |
+| **Servers report without waiting for all entries**, if every awaited server's batch has arrived and none was replaced. They still wait for the expected leader. One that was late twice is not awaited. | Only waits change. The comparison of the manifest and the refusal of an outage's margins are as before. |
 
 ### False rates
 
@@ -46,4 +48,5 @@ their own prediction, because liars could then tell them other rates than the le
 | Deferring rounds whenever all take over half a round | With 40 servers and rounds of 40 s, one round was predicted at 18.8 s and two at 25.7. Commits of single rounds then came 65, 92, 125 and 137 s late. A cut must now keep the time per cell within 125% of the best. |
 | A second input group for the corrected submissions | Slots are pseudorandom, so both groups would deal nearly every tile, which doubles the input layer. |
 | Nonce digests for each round or bucket in every report | Slow servers lack the submissions of dead gateways, which are in every bucket. |
+| Deciding the first three layers as soon as all but their slack have reported | It took 150 healthy servers from 4.8 to 4.35 s, but left out servers whose reports arrived in the same instant, which failed two tests. It was reverted. Once trailers avoided most retransmission timeouts, a variant with a short delay gained 0.06 s. |
 | Lanes down to t / 5 | Half of the lanes already cost four times the bytes, and the frame limits would have to grow. |

@@ -8,4 +8,6 @@ which may never hold in an outage. A Byzantine leader could thus name one real s
 **Fix.** Only a submission that this server holds, or that over t servers report, covers its client. Either shows that an honest server holds it. With 2t, bad clients and equivocating
 servers could get an honest manifest refused.
 
-**Test.** `client_with_only_deferred_and_invented_inputs_counts_as_omitted`.
+The first fix judged a report by the covered submissions alone. If an epoch had only deferred ones, the empty report of a restarted server then counted, and with t liars excused them all.
+
+**Tests.** `client_with_only_deferred_and_invented_inputs_counts_as_omitted` and `byzantine_servers_and_restarted_servers_excuse_no_deferred_input`.

@@ -108,7 +108,10 @@ pub(crate) async fn run_requests_for<C: Channel>(
         if checked.has_zero_syndromes {
             return Ok(plan.combine_dealings(checked));
         }
-        if let Some(checked) = remove_wrong_dealers(session, &plan, checked).await? {
+        // The syndromes of all slices could exceed the frame limit.
+        if !plan.has_slices()
+            && let Some(checked) = remove_wrong_dealers(session, &plan, checked).await?
+        {
             return Ok(plan.combine_dealings(checked));
         }
     }

@@ -34,7 +34,7 @@ const ORDINARY_ATTEMPT_PERIOD: u32 = 3;
 /// Attempts are robust if more servers have open accusations than the threshold divided by this.
 const TOLERATED_VICTIM_DIVISOR: usize = 4;
 
-/// The rounds without slices after they have stalled. Servers that announce more than they send cause that.
+/// The rounds without slices after they have stalled, or a check has failed. Byzantine servers can cause either.
 const UNSLICED_ROUNDS: Round = 8;
 
 /// A leader's decision.
@@ -318,13 +318,12 @@ impl Attempt<'_> {
 
     /// Returns the weights by which the participants in `roles` can divide their dealings.
     ///
-    /// There are none after a failed check, whose cause a layer with slices does not locate, or if slices have recently stalled.
+    /// There are none if slices have recently stalled, or a check has failed, whose cause a layer with slices does not locate.
     pub fn compute_slice_weights(&self, roles: &Roles) -> Option<Vec<u8>> {
-        let has_stalled =
-            self.driver.slice_stall_round.lock().is_some_and(|round| self.id.round <= round + UNSLICED_ROUNDS);
+        let has_failed =
+            self.driver.slice_failure_round.lock().is_some_and(|round| self.id.round <= round + UNSLICED_ROUNDS);
         let links = self.driver.inbox.state.lock().collect_links(&roles.participants);
-        (!has_stalled && !*self.driver.has_failed_check.lock())
-            .then(|| links.compute_slice_weights(&roles.participants))
+        (!has_failed).then(|| links.compute_slice_weights(&roles.participants))
     }
 
     fn find_reporters(&self, state: &InboxState, members: &ServerSet) -> ServerSet {

@@ -78,8 +78,8 @@ pub struct AttemptDriver {
     has_failed_check: Mutex<bool>,
     /// The latest round in which an attempt with wide lanes failed.
     wide_failure_round: Mutex<Option<Round>>,
-    /// The latest round in which a layer was repeated without slices.
-    slice_stall_round: Mutex<Option<Round>>,
+    /// The latest round in which a layer was repeated without slices, or a check failed.
+    slice_failure_round: Mutex<Option<Round>>,
     late_entries: Mutex<synchronization::LateEntries>,
     /// How often failures under overload have doubled the timeouts.
     doubling_count: Mutex<u32>,
@@ -109,7 +109,7 @@ impl AttemptDriver {
             failure_count: Mutex::default(),
             has_failed_check: Mutex::default(),
             wide_failure_round: Mutex::default(),
-            slice_stall_round: Mutex::default(),
+            slice_failure_round: Mutex::default(),
             late_entries: Mutex::default(),
             doubling_count: Mutex::default(),
             pause: Mutex::default(),

@@ -105,7 +105,7 @@ impl Drop for AttemptSession<'_> {
         attempt.driver.evidence.add_accused(&self.session.get_evidence().accused);
         attempt.driver.history.record_corrected_dealers(attempt.id.round, self.session.get_corrected_dealers());
         if self.session.has_stalled_slices() {
-            *attempt.driver.slice_stall_round.lock() = Some(attempt.id.round);
+            *attempt.driver.slice_failure_round.lock() = Some(attempt.id.round);
         }
         let senders = self.session.get_over_budget_senders();
         if !senders.is_empty() {

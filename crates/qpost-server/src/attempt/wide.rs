@@ -36,6 +36,10 @@ impl Attempt<'_> {
         }
         let has_wrong_shares =
             matches!(error, AttemptError::Computation(MpcError::NonzeroSyndrome | MpcError::InconsistentShares(_)));
+        if has_wrong_shares {
+            // Slices would keep hiding a dealer of wrong products that behaves in each retry.
+            *self.driver.slice_failure_round.lock() = Some(self.id.round);
+        }
         if has_wrong_shares || !has_wide_lanes {
             *self.driver.has_failed_check.lock() |= has_wrong_shares;
             let failure_count = &mut *self.driver.failure_count.lock();

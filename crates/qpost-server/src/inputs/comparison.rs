@@ -35,7 +35,8 @@ impl InputComparison {
 
     /// Removes the omitted, deferred and missing inputs that the `holdings` of all servers explain, and confirms further ones.
     pub fn apply_holdings(&mut self, holdings: &[&Holdings], threshold: usize) {
-        let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&self.expected)));
+        let own_inputs = self.expected.union(&self.deferred);
+        let informative = Vec::from_iter(holdings.iter().copied().filter(|held| held.is_informative(&own_inputs)));
         let is_excused = |lacking_count| lacking_count > threshold || informative.len() < self.quorum + lacking_count;
         let omitted = self.list_omitted().union(&self.deferred);
         let lacking_counts = count_lacking(informative.iter().copied(), &omitted);
@@ -157,6 +158,16 @@ mod tests {
         let objections = [100, 90, 89, 1].map(|count| find_objection_to_deferral(count, count));
         assert_eq!(objections, [None, None, describe_fault(11), describe_fault(99)]);
         assert_eq!(find_objection_to_deferral(100, 0), None, "the other servers hold the selected inputs");
+    }
+
+    #[test]
+    fn byzantine_servers_and_restarted_servers_excuse_no_deferred_input() {
+        let mut holdings = create_holdings(20, |server, _| server < 5);
+        holdings[..4].iter_mut().for_each(|held| held.inputs = create_set([100]));
+        assert!(is_refused(
+            InputComparison { deferred: create_set(0..100), quorum: 13, ..Default::default() },
+            &holdings
+        ));
     }
 
     #[test]
