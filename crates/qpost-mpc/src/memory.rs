@@ -85,6 +85,8 @@ struct State {
     interceptor: Interceptor,
     endpoints: BTreeMap<ServerId, Endpoint>,
     failed: ServerSet,
+    /// Whether `failed` count as unresponsive.
+    has_probes: bool,
     congestion_end: Instant,
     event_count: u64,
     sent_bytes: BTreeMap<(ServerId, Step), u64>,
@@ -153,6 +155,11 @@ impl Channel for MemoryChannel {
         }
     }
 
+    fn get_unresponsive_servers(&self) -> ServerSet {
+        let state = self.state.lock();
+        if state.has_probes { state.failed.clone() } else { ServerSet::default() }
+    }
+
     fn pull(&self, sender: ServerId) {
         let mut state = self.state.lock();
         let stalled = state.endpoints.get_mut(&self.own_id).and_then(|endpoint| endpoint.stalled.remove(&sender));
@@ -197,6 +204,7 @@ impl MemoryNetwork {
             interceptor: Box::new(|_| Action::Deliver),
             endpoints: BTreeMap::new(),
             failed: ServerSet::default(),
+            has_probes: false,
             congestion_end: Instant::now(),
             event_count: 0,
             sent_bytes: BTreeMap::new(),
@@ -213,6 +221,11 @@ impl MemoryNetwork {
     /// Passes the default settings of every later session to `configure_session`.
     pub fn set_configuration(&mut self, configure_session: impl Fn(&mut SessionConfig) + Send + Sync + 'static) {
         self.configure_session = Box::new(configure_session);
+    }
+
+    /// Makes every server find the failed ones unresponsive.
+    pub fn enable_probes(&mut self) {
+        self.state.lock().has_probes = true;
     }
 
     /// Passes every later message between two servers to `interceptor`.

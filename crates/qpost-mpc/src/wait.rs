@@ -184,7 +184,9 @@ impl<C: Channel> Session<C> {
         if is_overdue && !std::mem::replace(&mut wait.has_voted, true) {
             self.broadcast_message(Step::Abort, Kind::Overdue, &[]);
         }
-        let vote_count = self.inbox.get_senders(Kind::Overdue).union(self.inbox.get_departed()).len();
+        // A mass failure can stop the survivors in two exchanges, of which neither has a majority of the participants.
+        let absent_servers = self.inbox.get_departed().union(&self.unresponsive_servers);
+        let vote_count = self.inbox.get_senders(Kind::Overdue).union(&absent_servers).len();
         let has_majority = is_overdue && 2 * vote_count > self.config.participants.len();
         let has_expired = wait.elapsed >= wait.transfer_time + self.config.timeouts.step;
         if has_majority || has_expired { Wakeup::Timeout } else { Wakeup::Tick }

@@ -164,6 +164,21 @@ async fn layer_whose_slices_stall_is_repeated_without_them() {
     }
 }
 
+/// Servers 1 to 11 pass the check, and the other 17 survivors lack its quorum.
+#[tokio::test(start_paused = true)]
+async fn survivors_of_a_silent_failure_end_the_attempt_although_they_wait_in_two_exchanges() {
+    let mut fixture = Fixture::new(|envelope| match (envelope.sender.0, envelope.receiver.0, envelope.step) {
+        (28.., 0, Step::DegreeCheck) => Action::Drop,
+        (28.., 12.., Step::DegreeCheck) => Action::Silence,
+        _ => Action::Deliver,
+    });
+    fixture.network.enable_probes();
+    let start = Instant::now();
+    let outcomes = fixture.run_layers().await;
+    assert!(outcomes.len() == 28 && outcomes.values().all(Result::is_err), "{outcomes:?}");
+    assert!(start.elapsed() < TIMEOUTS.step, "{:?}", start.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn stalled_messages_of_every_kind_are_pulled() {
     for seed in 0..10 {
