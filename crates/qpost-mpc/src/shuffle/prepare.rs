@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use qpost_field::Fp;
-use qpost_protocol::parameters::{COLUMN_COUNT, get_dealer_quorum, get_degree, get_round_quorum};
+use qpost_protocol::parameters::{COLUMN_COUNT, WideLanes, get_dealer_quorum, get_degree, get_round_quorum};
 use qpost_protocol::{Digest, ServerSet};
 use serde::{Deserialize, Serialize};
 
@@ -201,6 +201,13 @@ impl BatchLanes {
     }
 }
 
+/// Returns the receivers of each layer of a batch with `wide` lanes. The deepest outage leaves a dealer quorum of its reserves.
+fn get_wide_batch_quorum(member_count: usize, threshold: usize, wide: WideLanes) -> usize {
+    let lanes = BatchLanes::new(member_count, member_count, threshold, wide.lanes.product).outage;
+    let absent_count = member_count.saturating_sub(get_round_quorum(member_count, threshold));
+    wide.receiver_count.max(get_dealer_quorum(threshold, get_degree(threshold, lanes)) + absent_count)
+}
+
 /// Concatenates the rows of one or more `parts`.
 fn concatenate_blocks(parts: Vec<Tensor>) -> Tensor {
     let row_count = parts.iter().map(|part| part.get_layout().row_count).sum();
@@ -255,6 +262,9 @@ pub async fn prepare_shuffles<C: Channel>(
     let batch_lanes = BatchLanes::new(member_count, participants.len(), threshold, lanes.product);
     let (grids, grid_lanes): (Vec<_>, Vec<_>) =
         batch_lanes.list_grids(cell_count, serials.clone().count()).into_iter().unzip();
+    if let Some(wide) = WideLanes::choose(member_count, threshold).filter(|wide| wide.lanes == lanes) {
+        session.require_receivers(get_wide_batch_quorum(member_count, threshold, wide));
+    }
     let result = Permutations::generate_batch(session, &grids, lanes).await;
     let batch = session.abort_on_error(result)?;
     let transcript = session.get_transcript();
@@ -273,7 +283,7 @@ pub async fn prepare_shuffles<C: Channel>(
 
 #[cfg(test)]
 mod tests {
-    use qpost_protocol::parameters::{WideLanes, get_threshold};
+    use qpost_protocol::parameters::get_threshold;
 
     use super::*;
 
@@ -284,7 +294,9 @@ mod tests {
             let wide = WideLanes::choose(member_count, threshold).unwrap();
             let grids =
                 BatchLanes::new(member_count, member_count, threshold, wide.lanes.product).list_grids(cell_count, 8);
-            let survivor_count = wide.receiver_count - (member_count - get_round_quorum(member_count, threshold));
+            let holder_count = get_wide_batch_quorum(member_count, threshold, wide);
+            assert!(holder_count <= wide.receiver_count + wide.spare_count / 2, "member_count is {member_count}");
+            let survivor_count = holder_count - (member_count - get_round_quorum(member_count, threshold));
             let has_survived = |&(StoredGrid { lanes, .. }, grid_lanes)| {
                 let id = PreparationId {
                     serial: 1,
