@@ -14,8 +14,6 @@ use super::pacer::{PEER_BURST_DURATION, RECORD_OVERHEAD_BYTES};
 
 /// The part of a downlink that the intervals fill. The rest drains the queue that other frames and the peer's clients cause.
 const UTILIZATION: f64 = 0.75;
-/// The most bytes that a record of another class counts with. A longer one may be the only such record that its receiver gets.
-const MAX_OTHER_RECORD_BYTES: usize = 1 << 10;
 
 /// One connection's part of its peer's downlink.
 pub(super) struct Inflow {
@@ -43,11 +41,28 @@ impl Inflow {
         send_time.checked_sub(PEER_BURST_DURATION).unwrap_or(start)
     }
 
-    /// Counts a record of another class, which delays the further intervals.
+    /// Counts a record of another class, which delays the further intervals. This server may be its only sender, so such records
+    /// never put the next interval further ahead than the longest result of `find_interval`.
     pub fn add_other_record(&self, record_bytes: usize, find_interval: impl Fn(usize) -> Duration) {
         let free_time = &mut *self.free_time.lock();
         if *free_time > Instant::now() {
-            *free_time += find_interval(record_bytes.min(MAX_OTHER_RECORD_BYTES) + RECORD_OVERHEAD_BYTES);
+            let max_time = (Instant::now() + find_interval(usize::MAX)).max(*free_time);
+            *free_time = max_time.min(*free_time + find_interval(record_bytes + RECORD_OVERHEAD_BYTES));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn other_records_delay_the_next_interval_by_a_bounded_time() {
+        let max_interval = Duration::from_secs(30);
+        let find_interval = |byte_count: usize| Duration::from_millis(byte_count as u64).min(max_interval);
+        let inflow = Inflow::new(ServerId(0), ServerId(0));
+        inflow.reserve_interval(1000, find_interval);
+        (0..1000).for_each(|_| inflow.add_other_record(1000, find_interval));
+        assert_eq!(inflow.reserve_interval(1000, find_interval), Instant::now() + max_interval - PEER_BURST_DURATION);
     }
 }

@@ -78,9 +78,9 @@ async fn write_frames(
         (&Mutex::new(writer), &TrailerTimer::default(), &Inflow::new(shared.own_id, peer));
     let find_interval = |byte_count: usize| {
         let sender_count = shared.direct_peers.lock().len();
-        shared.pacer.estimate_peer_duration(peer, sender_count * byte_count)
+        shared.pacer.estimate_peer_duration(peer, byte_count.saturating_mul(sender_count))
     };
-    let write_record = |(plaintext, is_awaited): (Vec<u8>, bool)| async move {
+    let write_record = |plaintext: Vec<u8>, is_awaited: bool| async move {
         trailer_timer.record_write(is_awaited && shared.uses_trailers.load(Ordering::Relaxed));
         shared.relaying.lock().add_written_bytes(plaintext.len());
         let (record, Route { relay, uses_socket, follows_bypass }) = recovery.add_record(plaintext)?;
@@ -108,7 +108,7 @@ async fn write_frames(
                 recovery.liveness.wait_until_responsive().await;
                 if queue.get_first_class(priority) == Some(FrameClass::Converging) {
                     queue.hold_frames(priority, inflow.reserve_interval(record_bytes, find_interval)).await;
-                } else {
+                } else if priority != Priority::Bulk {
                     inflow.add_other_record(record_bytes, find_interval);
                 }
                 shared.pacer.wait_for_turn(peer, priority, record_bytes, later_bytes).await;
@@ -119,21 +119,21 @@ async fn write_frames(
                 () = was_cancelled => continue,
                 record_bytes = wait_for_turn => record_bytes,
             };
-            // No frame may overtake a control frame. Their own task still waits for the pacer, which thus counts them.
-            while priority != Priority::Control
-                && let Some(record) = queue.pop_plaintext(Priority::Control, usize::MAX)
-            {
-                write_record(record).await?;
-            }
-            if let Some((plaintext, is_awaited)) = queue.pop_plaintext(priority, shared.pacer.get_max_record_bytes()) {
-                shared.pacer.add_unpaced_bytes(plaintext.len().saturating_sub(paced_bytes));
-                write_record((plaintext, is_awaited)).await?;
+            // The task of the control frames still waits for the pacer, which thus counts them.
+            while let Some(record) = queue.pop_record(priority, shared.pacer.get_max_record_bytes()) {
+                if record.priority == priority {
+                    shared.pacer.add_unpaced_bytes(record.plaintext.len().saturating_sub(paced_bytes));
+                }
+                write_record(record.plaintext, record.is_awaited).await?;
+                if record.priority == priority {
+                    break;
+                }
             }
         }
     };
     let write_probes = async {
         loop {
-            write_record((recovery.liveness.wait_for_plaintext().await, false)).await?;
+            write_record(recovery.liveness.wait_for_plaintext().await, false).await?;
             tokio::time::sleep(get_check_interval(shared.get_idle_timeout())).await;
         }
     };
@@ -141,7 +141,7 @@ async fn write_frames(
         loop {
             trailer_timer.wait_until_due().await;
             shared.pacer.add_unpaced_bytes(RECORD_OVERHEAD_BYTES);
-            write_record((Vec::new(), false)).await?;
+            write_record(Vec::new(), false).await?;
         }
     };
     // The arrival of what a stalled socket has not accepted yet ends the detour.

@@ -317,6 +317,11 @@ impl Mesh {
         self.0.shared.pacer.set_peer_rates(rates);
     }
 
+    /// Replaces the peers whose links have no room for the datagrams of others.
+    pub fn set_slow_peers(&self, peers: ServerSet) {
+        self.0.shared.relaying.lock().slow_peers = peers;
+    }
+
     /// Queues a frame, or drops it if `to` is not connected. Never blocks. A frame to this server calls the handler
     /// directly. A payload above [`MAX_FRAME_BYTES`](crate::MAX_FRAME_BYTES) closes the connection.
     pub fn send(&self, to: ServerId, topic: Topic, payload: Bytes) {

@@ -23,6 +23,9 @@ const MAX_OVERLOAD_IDLE_TIMEOUTS: u32 = 64;
 /// Pulls are worthwhile if they recover one record for this many peers whose copies were redundant.
 const PEERS_PER_RECOVERED_RECORD: usize = 8;
 
+/// The test for a long queue visits every connection, and a step may pull from all of them at once.
+const QUEUE_SAMPLE_LIFETIME: Duration = Duration::from_millis(100);
+
 /// Returns the time in queues beyond which a record is delayed. A step pulls a message that is later than others by as much.
 pub(super) fn get_max_queue_delay(idle_timeout: Duration) -> Duration {
     Timeouts::from_round_duration(idle_timeout).tick
@@ -52,6 +55,8 @@ pub(super) struct OverloadDetector {
     /// The most Byzantine servers, if they can be over a fifth.
     pub threshold: usize,
     sample: Sample,
+    /// The time and the result of the latest test for a long queue.
+    queue_sample: Option<(Instant, bool)>,
     /// The latest overload.
     overload: Option<Range<Instant>>,
 }
@@ -101,17 +106,35 @@ impl OverloadDetector {
 impl Shared {
     /// Returns the highest value of `measure` that the sockets of over a third of the peers reach, or else the default.
     fn measure_sockets<T: Copy + Default + Ord>(&self, measure: impl Fn(&QueueDelays) -> T) -> T {
+        self.measure_part_of_sockets(3, measure)
+    }
+
+    /// The same for more than one in `divisor` peers.
+    pub(super) fn measure_part_of_sockets<T: Copy + Default + Ord>(
+        &self,
+        divisor: usize,
+        measure: impl Fn(&QueueDelays) -> T,
+    ) -> T {
         let peers = self.peers.read();
         // The relay of a tunnel can delay its records.
         let direct_peers = peers.values().filter(|peer| peer.queue.get_path() == Some(Path::Direct));
         let connections = direct_peers.filter_map(|peer| peer.queue.get_recovery());
         let mut values = Vec::from_iter(connections.map(|recovery| measure(&recovery.delays.lock())));
         values.sort_unstable_by(|a, b| b.cmp(a));
-        values.get(peers.len() / 3).copied().unwrap_or_default()
+        values.get(peers.len() / divisor).copied().unwrap_or_default()
     }
 
     fn has_queued_sockets(&self) -> bool {
         self.measure_sockets(QueueDelays::is_queued)
+    }
+
+    /// Returns whether the latest records have waited in a long queue at this server's downlink or processor.
+    pub(super) fn has_long_queue(&self) -> bool {
+        let cached =
+            self.relaying.lock().overload.queue_sample.filter(|(time, _)| time.elapsed() < QUEUE_SAMPLE_LIFETIME);
+        let sample = cached.unwrap_or_else(|| (Instant::now(), self.measure_sockets(QueueDelays::has_long_queue)));
+        self.relaying.lock().overload.queue_sample = Some(sample);
+        sample.1
     }
 
     /// Returns how long recent records have waited for links and processors after they were written.

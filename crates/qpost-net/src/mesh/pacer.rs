@@ -162,6 +162,12 @@ impl Pacer {
         self.state.lock().pacing.map_or(Duration::ZERO, get_duration)
     }
 
+    /// Returns the time that the queued bytes take at the rate, without bulk frames.
+    pub(super) fn estimate_backlog(&self) -> Duration {
+        let queued_bytes = self.state.lock().queued_bytes;
+        self.estimate_duration(queued_bytes)
+    }
+
     /// Returns the time that the downlink of `peer` needs for `byte_count` bytes, or zero if its rate is unknown.
     pub(super) fn estimate_peer_duration(&self, peer: ServerId, byte_count: usize) -> Duration {
         self.state.lock().find_peer_duration(peer, byte_count as u64).unwrap_or_default()

@@ -32,6 +32,14 @@ impl Frame {
     }
 }
 
+/// The content of a record for one peer.
+pub(super) struct Record {
+    pub priority: Priority,
+    pub plaintext: Vec<u8>,
+    /// Whether an awaited frame ends in it.
+    pub is_awaited: bool,
+}
+
 /// A token bucket for the control frames of one connection. A peer can request some of them, and must not starve the others.
 #[derive(Default)]
 struct ControlQuota {
@@ -204,12 +212,13 @@ impl SendQueue {
         .await
     }
 
-    /// Returns the plaintext of the next record of `priority`, of at most `max_bytes`, and whether an awaited frame ends in it.
-    pub(super) fn pop_plaintext(&self, priority: Priority, max_bytes: usize) -> Option<(Vec<u8>, bool)> {
+    /// Returns the next control record, which no frame may overtake, or else the next of `priority`. It has at most `max_bytes`.
+    pub(super) fn pop_record(&self, priority: Priority, max_bytes: usize) -> Option<Record> {
         let state = &mut *self.state.lock();
+        let priority = state.encoder.get_first_class(Priority::Control).map_or(priority, |_| Priority::Control);
         let keep_alive = (priority == Priority::Normal && std::mem::take(&mut state.needs_keep_alive)).then(Vec::new);
         let plaintext = state.encoder.pop_priority_plaintext(priority, max_bytes).or(keep_alive)?;
-        Some((plaintext, state.encoder.take_awaited_end()))
+        Some(Record { priority, plaintext, is_awaited: state.encoder.take_awaited_end() })
     }
 
     pub(super) async fn wait_for_failure(&self) -> NetError {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qpost_protocol::{ServerId, codec};
+use qpost_protocol::{ServerId, ServerSet, codec};
 use qpost_runtime::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use super::queue::Frame;
 use super::tunnel::{TunnelKey, accept_tunnel};
 use crate::Topic;
 use crate::frame::Priority;
-use crate::recovery::{Ciphertext, PULL_PATH_COUNT, Recovery};
+use crate::recovery::{Ciphertext, MAX_SHORT_ANSWER_BYTES, PULL_PATH_COUNT, Recovery};
 
 /// The topic that the mesh reserves for datagrams. The handler never receives it.
 pub const RELAY_TOPIC: Topic = Topic::MAX;
@@ -33,6 +33,8 @@ const RELAY_BURST: Duration = Duration::from_secs(120);
 /// Answers to pulls may add one byte to this many written ones, so that they cannot congest the uplink.
 const WRITTEN_BYTES_PER_RESENT_BYTE: usize = 8;
 const MAX_RESEND_CREDIT_BYTES: usize = 256 << 10;
+/// Behind a longer backlog of the pacer, a long answer to a pull would follow TCP's own retransmission, and only add to that backlog.
+const MAX_ANSWER_BACKLOG: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Datagram {
@@ -59,6 +61,8 @@ pub(super) struct Relaying {
     /// For each source, the time until which it has used its part of the rate.
     source_times: BTreeMap<ServerId, Instant>,
     pub(super) overload: OverloadDetector,
+    /// The peers that are no relays while most others are available.
+    pub(super) slow_peers: ServerSet,
 }
 
 impl Relaying {
@@ -68,6 +72,7 @@ impl Relaying {
             resend_credit_bytes: MAX_RESEND_CREDIT_BYTES,
             source_times: BTreeMap::new(),
             overload: OverloadDetector::default(),
+            slow_peers: ServerSet::default(),
         }
     }
 
@@ -87,10 +92,13 @@ impl Relaying {
 }
 
 impl Shared {
-    /// Returns up to `count` random peers other than `destination` to which this server has a direct connection.
+    /// Returns up to `count` random peers other than `destination` to which this server has a direct connection. It avoids
+    /// slow peers, unless that would more than double the chance of a Byzantine one.
     pub(super) fn select_relays(&self, destination: ServerId, count: usize) -> Vec<ServerId> {
         let unresponsive_peers = self.probes.get_unresponsive_peers();
         let candidates = self.direct_peers.lock().difference(&unresponsive_peers);
+        let fast_peers = candidates.difference(&self.relaying.lock().slow_peers);
+        let candidates = if 2 * fast_peers.len() > candidates.len() { fast_peers } else { candidates };
         let mut peers = Vec::from_iter(candidates.iter().filter(|&id| id != destination));
         let draw_peer = || {
             let index = (0..peers.len()).choose(&mut self.relaying.lock().rng)?;
@@ -134,7 +142,10 @@ impl Shared {
     }
 
     pub(super) fn pull_records(&self, peer: ServerId) {
-        let Some(pull) = self.get_recovery(peer).and_then(|recovery| recovery.create_pull()) else { return };
+        let Some(pull) = self.get_recovery(peer).and_then(|recovery| recovery.create_pull(self.has_long_queue()))
+        else {
+            return;
+        };
         for relay in self.select_relays(peer, PULL_PATH_COUNT) {
             self.send_datagram(relay, peer, Datagram::Recovery(pull.clone()));
         }
@@ -189,10 +200,17 @@ impl Shared {
         if let Some(is_new) = queue.get_recovery()?.is_new_record(ciphertext) {
             self.record_pulled_copy(PulledCopy { source, relay, is_new });
         }
+        let has_backlog = self.pacer.estimate_backlog() > MAX_ANSWER_BACKLOG;
         let records = {
             let (recovery, relaying) = (queue.get_recovery()?, &mut *self.relaying.lock());
             let (credit_bytes, is_overloaded) = (&mut relaying.resend_credit_bytes, relaying.overload.is_overloaded());
-            let records = recovery.accept_ciphertext(relay, ciphertext, *credit_bytes, is_overloaded);
+            // Only answers fill the gap before a detour.
+            let max_bytes = if has_backlog && !recovery.has_detour() {
+                MAX_SHORT_ANSWER_BYTES.min(*credit_bytes)
+            } else {
+                *credit_bytes
+            };
+            let records = recovery.accept_ciphertext(relay, ciphertext, max_bytes, is_overloaded);
             records.inspect(|records| *credit_bytes -= records.iter().map(|record| record.bytes.len()).sum::<usize>())
         };
         for record in records.map_err(|error| queue.fail_connection(error)).ok()? {

@@ -11,11 +11,14 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
+use crate::recovery::QueueDelays;
 
 /// A full queue rarely drops both records, and a loss is still detected as early as possible on a path of 100 ms.
 const TRAILER_DELAY: Duration = Duration::from_millis(25);
 /// Records that were at most this late show that none has waited for a retransmission timeout.
 const MAX_LOSSLESS_DELAY: Duration = Duration::from_millis(150);
+/// Trailers need later records from more than one in this many peers. That takes a loss of about 0.1%.
+const PEERS_PER_LOSSY_PEER: usize = 20;
 
 /// The time at which one connection sends a *trailer*.
 #[derive(Default)]
@@ -49,7 +52,8 @@ impl TrailerTimer {
 impl Shared {
     /// Enables trailers if the sockets show losses, unless the mesh is overloaded. They would only add to its queues.
     pub(super) fn update_trailer_use(&self) {
-        let has_losses = self.measure_socket_delay() > MAX_LOSSLESS_DELAY;
+        let has_losses =
+            self.measure_part_of_sockets(PEERS_PER_LOSSY_PEER, QueueDelays::get_longest_delay) > MAX_LOSSLESS_DELAY;
         self.uses_trailers.store(has_losses && !self.relaying.lock().overload.is_overloaded(), Ordering::Relaxed);
     }
 }

@@ -31,6 +31,8 @@ use crate::{NetError, PeerFault};
 
 /// The number of paths on which one pull is sent and answered.
 pub(crate) const PULL_PATH_COUNT: usize = 2;
+/// The most bytes that answer a pull if either end's link has a queue. That covers the messages of a leader, and shows an overload.
+pub(crate) const MAX_SHORT_ANSWER_BYTES: usize = 1 << 10;
 /// The nonces from here on encrypt pulls, and those below it records.
 const FIRST_PULL_NONCE: u64 = 1 << 63;
 /// The end of a record's plaintext: an acknowledgement and a timestamp.
@@ -53,6 +55,8 @@ struct Pull {
     received_count: u64,
     /// The records that have arrived on the socket.
     socket_count: u64,
+    /// Whether the records of many peers wait in a queue at the receiver, which copies would only lengthen.
+    has_queue: bool,
 }
 
 /// The state that both halves of one connection share with the mesh.
@@ -124,9 +128,9 @@ impl Recovery {
         self.has_relayed_record.notified().await;
     }
 
-    pub(crate) fn create_pull(&self) -> Option<Ciphertext> {
+    pub(crate) fn create_pull(&self, has_queue: bool) -> Option<Ciphertext> {
         let (pull_count, pull) = self.received.lock().create_pull();
-        self.encrypt_bytes(FIRST_PULL_NONCE + pull_count, &codec::encode(&pull)).ok()
+        self.encrypt_bytes(FIRST_PULL_NONCE + pull_count, &codec::encode(&Pull { has_queue, ..pull })).ok()
     }
 
     /// Returns whether the record `ciphertext` has yet to arrive. Returns `None` unless it is an authentic record, and

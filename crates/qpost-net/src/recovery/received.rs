@@ -89,7 +89,7 @@ impl ReceivedRecords {
         self.has_redundant_detour = false;
         self.pulled_indices[0] = self.pulled_indices[0].or(Some(self.get_count()));
         (self.pull_count, self.reported_socket_count) = (self.pull_count + 1, self.socket_count);
-        (self.pull_count, Pull { received_count: self.get_count(), socket_count: self.socket_count })
+        (self.pull_count, Pull { received_count: self.get_count(), socket_count: self.socket_count, has_queue: false })
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use qpost_protocol::ServerId;
 use tokio::time::Instant;
 
-use super::{Acknowledgement, Ciphertext, PULL_PATH_COUNT, Pull};
+use super::{Acknowledgement, Ciphertext, MAX_SHORT_ANSWER_BYTES, PULL_PATH_COUNT, Pull};
 use crate::NetError;
 
 /// A younger record is probably still on its way, and is not sent again.
@@ -141,7 +141,7 @@ impl SentRecords {
         let (_, progress_time) = *self.reported_progress.get_or_insert((pull.socket_count, Instant::now()));
         // A pull waits in the queues of two connections, so the records that it requests may have been acknowledged since.
         let is_outdated = pull.received_count < self.acknowledged_count;
-        let is_queued = is_outdated || (is_overloaded && progress_time.elapsed() < STALL_AGE);
+        let is_queued = is_outdated || pull.has_queue || (is_overloaded && progress_time.elapsed() < STALL_AGE);
         self.detour.take_if(|detour| pull.socket_count > detour.socket_count);
         self.detour.iter_mut().for_each(|detour| detour.bypasses_socket = detour.start.elapsed() >= BYPASS_DELAY);
         let Some(offset) = pull.received_count.checked_sub(self.count - self.retained.len() as u64) else {
@@ -157,6 +157,9 @@ impl SentRecords {
             let detour =
                 Detour { relay, socket_count: pull.socket_count, start: Instant::now(), bypasses_socket: false };
             self.detour.get_or_insert(detour).relay = relay;
+        }
+        if pull.has_queue {
+            max_bytes = max_bytes.min(MAX_SHORT_ANSWER_BYTES);
         }
         let records = (missing.filter(|_| is_late).zip(pull.received_count..self.count))
             .filter_map(|(record, nonce)| Some(Ciphertext { nonce, bytes: record.ciphertext.clone()? }))
@@ -190,9 +193,19 @@ mod tests {
         for (acknowledged_count, expected) in [(150u16, true), (151, false)] {
             let mut records = create_old_records().await;
             records.free_acknowledged_records(acknowledged_count.to_be_bytes());
-            let pull = Pull { received_count: 150, socket_count: 150 };
+            let pull = Pull { received_count: 150, socket_count: 150, has_queue: false };
             records.answer_pull(ServerId(0), 1, pull, usize::MAX, false).unwrap();
             assert_eq!(records.has_detour(), expected, "acknowledged_count is {acknowledged_count}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pull_of_a_receiver_with_a_queue_starts_no_detour_and_gets_a_short_answer() {
+        for (has_queue, expected) in [(false, (true, 50)), (true, (false, 1))] {
+            let mut records = create_old_records().await;
+            let pull = Pull { received_count: 150, socket_count: 150, has_queue };
+            let answer = records.answer_pull(ServerId(0), 1, pull, usize::MAX, false).unwrap();
+            assert_eq!((records.has_detour(), answer.len()), expected);
         }
     }
 
@@ -201,7 +214,13 @@ mod tests {
         for (acknowledged_count, expected) in [(10u16, true), (11, false)] {
             let mut records = SentRecords { bypass_end: 200, ..create_old_records().await };
             records.free_acknowledged_records(acknowledged_count.to_be_bytes());
-            let answer = records.answer_pull(ServerId(0), 1, Pull { received_count: 10, socket_count: 10 }, 0, false);
+            let answer = records.answer_pull(
+                ServerId(0),
+                1,
+                Pull { received_count: 10, socket_count: 10, has_queue: false },
+                0,
+                false,
+            );
             assert_eq!(answer.is_err(), expected, "acknowledged_count is {acknowledged_count}");
         }
     }
@@ -214,7 +233,7 @@ mod tests {
                 records.add_record(vec![0; byte_count].into());
             }
             tokio::time::advance(MIN_RESEND_AGE).await;
-            let pull = Pull { received_count: first_index, socket_count: 0 };
+            let pull = Pull { received_count: first_index, socket_count: 0, has_queue: false };
             // The last two acknowledgements are stale, and ahead of the sent records.
             let cases: [(u64, &[u64]); _] =
                 [(0, &[0, 1, 2, 3, 4]), (1, &[1, 2, 3, 4]), (3, &[1, 3, 4]), (2, &[1, 3, 4]), (6, &[1, 3, 4])];

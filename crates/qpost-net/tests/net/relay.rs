@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qpost_net::{Pacing, RELAY_TOPIC};
+use parking_lot::Mutex;
+use qpost_net::{FrameClass, Pacing, Priority, RELAY_TOPIC};
 use qpost_protocol::ServerId;
 use qpost_simulation::{HostId, ProcessingTime};
 use rand::RngExt;
@@ -91,6 +92,36 @@ fn answers_to_repeated_pulls_stay_within_the_budget() {
         cluster.run_for(SECOND / 10);
     }
     assert!((200_000..300_000).contains(&(cluster.traffic.get_totals().bytes_sent - bytes_before)));
+}
+
+#[test]
+fn slow_peers_relay_no_pulls_unless_they_are_half_of_the_candidates() {
+    for (slow_count, expected) in [(2, false), (5, true)] {
+        let mut cluster = Cluster::start_connected(0, 9);
+        let has_relayed = Arc::new(Mutex::new(false));
+        for relay in 2..2 + slow_count {
+            let has_relayed = has_relayed.clone();
+            cluster.get_mesh(relay).set_interceptor(Arc::new(move |_, _, frame| {
+                *has_relayed.lock() = true;
+                frame
+            }));
+        }
+        cluster.get_mesh(1).set_slow_peers((2..2 + slow_count).map(ServerId).collect());
+        (0..20).for_each(|_| _ = pull_frames(&mut cluster));
+        assert_eq!(*has_relayed.lock(), expected, "slow_count is {slow_count}");
+    }
+}
+
+#[test]
+fn server_with_a_backlog_answers_pulls_only_for_a_stalled_socket() {
+    let mut cluster = start_with_broken_pair(0);
+    let expected = send_frames(&cluster, 0..1, 2000);
+    cluster.run_for(SECOND / 10);
+    let mesh = cluster.get_mesh(0);
+    mesh.set_pacing(Pacing { bytes_per_second: 1_000_000, max_delay: SECOND * 60 });
+    mesh.send_with_priority(ServerId(2), Priority::Background, FrameClass::Ordinary, 0, vec![0; 10_000_000].into());
+    assert_eq!(pull_frames(&mut cluster), []);
+    assert_eq!(pull_frames(&mut cluster), expected);
 }
 
 /// Asserts that frames from server 0 reach server 1 without a pull.

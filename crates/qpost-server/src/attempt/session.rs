@@ -39,6 +39,7 @@ impl Attempt<'_> {
         let (state, Timeouts { tick, straggler, overdue, exchange, .. }) = (self.get_agreed_state(), self.timeouts);
         let links = self.driver.inbox.state.lock().collect_links(&manifest.participants);
         self.context.mesh.set_peer_rates(links.get_download_rates());
+        self.context.mesh.set_slow_peers(links.find_slow_servers());
         self.context.progress.lock().light_servers = manifest.light_servers.clone();
         self.trace.lock().leader = Some(manifest.leader);
         _ = self.participants.set(manifest.participants.clone());

@@ -43,8 +43,8 @@ struct FirstAttemptEraser;
 impl Observer for FirstAttemptEraser {
     fn intercept_payload(&self, _: ServerId, step: &str, payload: &mut Vec<u8>) {
         if step == "ready" {
-            // The flag follows the attempt, the kind of the message, and the rate of the link.
-            let (_, suffix) = postcard::take_from_bytes::<((u64, Round, u8), u8, u64)>(payload).unwrap();
+            // The flag follows the attempt, the kind of the message, and the rates of the link.
+            let (_, suffix) = postcard::take_from_bytes::<((u64, Round, u8), u8, [u64; 2])>(payload).unwrap();
             let index = payload.len() - suffix.len();
             let is_lagging = &mut payload[index];
             assert!(*is_lagging <= 1, "is_lagging is {is_lagging}, which is no flag");
