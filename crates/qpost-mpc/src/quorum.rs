@@ -33,7 +33,7 @@ impl Quorum {
     fn find_deficit(&self, servers: &ServerSet) -> Option<Deficit> {
         self.0
             .iter()
-            .map(|(members, required)| Deficit { required: *required, available: members.intersection(servers).len() })
+            .map(|(members, required)| Deficit { required: *required, available: members.count_common(servers) })
             .find(|deficit| deficit.available < deficit.required)
     }
 

@@ -55,7 +55,7 @@ type DecisionMessage = Option<(Decision, Vec<Digest>)>;
 impl<'a, 'b> Agreement<'a, 'b> {
     pub fn new<C: Channel>(session: &Session<C>, plan: &'a Plan<'a>, received: &'a mut ReceivedDealings<'b>) -> Self {
         let mut ranking = Ranking::new(session, &plan.quorum, plan.is_exhaustive || session.config.is_robust);
-        if plan.has_slices() {
+        if plan.has_slices {
             // A slice has only its quorum and a few spares.
             ranking.add_reserves(true);
         }
@@ -76,7 +76,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
 
     /// Deals, and agrees on the dealers. Returns `None` if the leader gives up the slices.
     pub async fn deal_and_agree<C: Channel>(self, session: &mut Session<C>) -> Result<Option<Agreed>, MpcError> {
-        let has_slices = self.plan.has_slices();
+        let has_slices = self.plan.has_slices;
         match self.run_exchange(session).await? {
             None if !has_slices => Err(MpcError::LeaderMisbehaved(session.config.leader)),
             agreed => Ok(agreed),
@@ -103,7 +103,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
         let (own_id, participants) = (session.config.own_id, session.config.participants.clone());
         let candidates = participants.difference(&self.plan.skipped);
         let dealt_bytes = count_dealt_bytes(&self.plan.parts, candidates.len());
-        let rate = match self.plan.has_slices() {
+        let rate = match self.plan.has_slices {
             true => find_equivalent_rate(session, &self.plan.parts),
             false => self.ranking.find_required_rate(session),
         };
@@ -155,7 +155,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
             // The dealing of a departed server may not have reached everybody, so a reserve replaces it.
             let unavailable = departed.union(&self.refused).union(&session.unresponsive_servers);
             // Byzantine dealers can refuse one server alone, which must still follow the decision.
-            if !plan.has_slices() {
+            if !plan.has_slices {
                 let available = plan.holders.difference(&departed.difference(&self.received.dealers));
                 plan.quorum.require_available(plan.step, &available)?;
             }
@@ -168,7 +168,7 @@ impl<'a, 'b> Agreement<'a, 'b> {
                 Quorum::from_count(participants, session.min_live_count).require_available(plan.step, &live_servers)?;
             }
             let has_quorum = plan.quorum.is_met_by(&self.received.dealers);
-            if self.leader.is_some() && plan.has_slices() && self.have_slices_stalled(session, wait, &unavailable) {
+            if self.leader.is_some() && plan.has_slices && self.have_slices_stalled(session, wait, &unavailable) {
                 session.broadcast_message(Step::Decision, Kind::Decision, &encode(&DecisionMessage::None));
                 continue;
             }

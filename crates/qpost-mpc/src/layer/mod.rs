@@ -109,7 +109,7 @@ pub(crate) async fn run_requests_for<C: Channel>(
             return Ok(plan.combine_dealings(checked));
         }
         // The syndromes of all slices could exceed the frame limit.
-        if !plan.has_slices()
+        if !plan.has_slices
             && let Some(checked) = remove_wrong_dealers(session, &plan, checked).await?
         {
             return Ok(plan.combine_dealings(checked));
@@ -176,6 +176,8 @@ struct Plan<'a> {
     parts: Vec<Part>,
     /// The request of each part but the masks.
     request_indices: Vec<usize>,
+    /// Whether the weights of the session have selected the holders of the parts.
+    has_slices: bool,
     /// The servers that may deal some part.
     holders: ServerSet,
     /// The participants that receive no shares.
@@ -210,9 +212,10 @@ impl<'a> Plan<'a> {
         // The location of wrong dealers needs each one's dealing of a whole request.
         let is_divided =
             !(is_exhaustive || config.is_robust || session.has_stalled_slices || step == Step::ProductCheck);
+        let weights = config.slice_weights.as_ref().filter(|_| is_divided);
         let describe_parts = |(index, request): (usize, &Request)| {
             let part = request.describe_part(&candidates, threshold);
-            let parts = match config.slice_weights.as_ref().filter(|_| is_divided) {
+            let parts = match weights {
                 Some(weights) => slice_part(session, weights, part),
                 None => vec![part],
             };
@@ -228,11 +231,18 @@ impl<'a> Plan<'a> {
             .max(config.get_transcript_quorum())
             .max(session.min_receiver_count);
         let (holders, skipped) = (parts[0].holders.clone(), ServerSet::default());
-        Ok(Self { step, requests, holders, skipped, parts, request_indices, quorum, min_receiver_count, is_exhaustive })
-    }
-
-    fn has_slices(&self) -> bool {
-        self.request_indices.len() > self.requests.len()
+        Ok(Self {
+            step,
+            requests,
+            holders,
+            skipped,
+            parts,
+            request_indices,
+            has_slices: weights.is_some(),
+            quorum,
+            min_receiver_count,
+            is_exhaustive,
+        })
     }
 
     /// Returns the highest degree of any part.
@@ -282,7 +292,7 @@ impl<'a> Plan<'a> {
 
     fn combine_dealings(&self, Checked { dealers, dealings, coin, .. }: Checked) -> Layer {
         let mut layer = Layer { results: Vec::new(), dealers: Vec::new(), dealings: Vec::new(), coin };
-        if self.has_slices() {
+        if self.has_slices {
             let mut first_part = 1;
             for slices in self.request_indices.chunk_by(PartialEq::eq) {
                 let (part, range) = (&self.parts[first_part], first_part..first_part + slices.len());

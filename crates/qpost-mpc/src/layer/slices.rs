@@ -3,6 +3,7 @@
 //! The sharings of a request are cut into *slices*. Each is a part of the layer, so it has its own holders, dealer quorum and
 //! syndromes, and the transcript has its description. A slow uplink deals few slices, and a fast one all.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use qpost_protocol::{ServerId, ServerSet};
@@ -32,12 +33,20 @@ fn assign_slices(holders: &ServerSet, weights: &SliceWeights, dealer_count: usiz
     slices
 }
 
-/// Returns the slices of `part`, or only `part` if it is random, has few sharings, or needs nearly all its timely holders.
+/// Returns the slices of `part`, or only `part` if it has few sharings, or needs nearly all its timely holders.
+///
+/// A random part mixes all its sharings, so it stays whole. It needs few dealers, and only the fastest hold it.
 pub(super) fn slice_part<C: Channel>(session: &Session<C>, weights: &SliceWeights, part: Part) -> Vec<Part> {
     let dealer_count = part.min_dealer_count + session.config.spare_dealer_count / 2;
     let holders = part.holders.intersection(&session.latest_receivers);
-    if part.source.is_none() || part.sharing_count < SLICE_COUNT || holders.len() <= dealer_count {
+    if part.sharing_count < SLICE_COUNT || holders.len() <= dealer_count {
         return vec![part];
+    }
+    if part.source.is_none() {
+        let mut holders = Vec::from_iter(holders.iter());
+        holders.sort_by_key(|id| Reverse(weights.get(id).copied().unwrap_or(u8::MAX)));
+        holders.truncate(part.min_dealer_count + session.config.spare_dealer_count);
+        return vec![Part { holders: holders.into_iter().collect(), ..part }];
     }
     let get_start = |index: usize| index * part.sharing_count / SLICE_COUNT;
     let describe_slice = |(index, holders)| Part {

@@ -138,6 +138,19 @@ async fn slices_divide_the_bytes_by_weight_and_need_no_tick() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_the_fastest_servers_deal_a_random_request_beside_slices() {
+    let (mut fixture, servers) = (create_sliced_fixture(|_| Action::Deliver), collect_servers(0..SERVER_COUNT));
+    let protocol = async |session: &mut Session<_>| {
+        let [values] = run_layer(session, STEPS[0], [Request::randomize([30, 10, LANES], LANES)]).await?;
+        let [opened] = open(session, STEPS[2], [&values]).await?;
+        Ok(opened.get_row(29, 9))
+    };
+    let rows = fixture.network.run_attempt(&servers, ServerId(0), THRESHOLD, protocol).await;
+    assert!(rows.values().all(|row| row.is_ok() && *row == rows[&ServerId(0)]), "{rows:?}");
+    assert_eq!(fixture.find_senders(STEPS[0]), collect_servers(0..20 + 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn syndromes_detect_wrong_values_in_every_single_slice() {
     for plane in 0..SHAPE[0] {
         let mut fixture = create_sliced_fixture(|_| Action::Deliver);
