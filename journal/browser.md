@@ -38,6 +38,8 @@ They ran once each, on 32 virtual cores of an AMD EPYC with a load average of 90
 | One bridge thread, 1,000 clients with 15 connections each | All had connected after 2.0 s, for 1.0 s of CPU. |
 | A round in which all exchange 34.5 KB each way at once | The last had its echo after 0.67 to 0.93 s in five rounds, for 0.38 to 0.54 s of CPU. |
 | The bridge's peak memory | 336 MB |
+| What a client sends in a round of 3 s with 10 servers: idle, sending and receiving, with the mail's volume stalled, and with both stalled | Alternately 18,466 and 35,916 bytes in one message, 2,272 to 2,279 ms into the round, in all 20 rounds. Small frames added 166 to 213 bytes. |
+| The same with the supervisor stalled, as the control of `tests/isolation.test.js` | Nothing |
 
 The bridge's figures are from `cargo test -p qpost-bridge --test bridge thousand_clients -- --ignored --nocapture`. Its clients are `BridgeSockets` without a round loop,
 and its servers are echo servers on loopback, so they say nothing about the servers' limits for one source address. The nginx example was run by hand on loopback:
@@ -63,7 +65,7 @@ The user's guide must not name this client before steps 1 to 5 are done.
 7. **Signed files.** Make the build reproducible (`--remap-path-prefix`), let the organizer sign the hashes, and let the monitor compare them. Add an example of the page's host to `deploy/`, with Brotli and the headers of `localnet/page.rs`.
 8. **QR codes** in several frames, from `invite-client`, and a scanner in the page. No secret enters a URL.
 9. **Memory.** The module's limit is 512 MiB, and a failed allocation stops the client, which servers see. Bound a photo's pixels and bytes in this client. A thread's stack has no guard page.
-10. **Tests that are missing:** Firefox; equal bytes and times of an idle and a busy client at the bridge; `check_disk_contract` on real OPFS; the daemon's page tests on this client; SIGKILL at random writes; an exhausted quota;
+10. **Tests that are missing:** Firefox; an assertion on the times of an idle and a busy client's messages; `check_disk_contract` on real OPFS; the daemon's page tests on this client; SIGKILL at random writes; an exhausted quota;
     failover between two bridges; the protocol's tests with a 32-bit `usize`; a processor that is throttled six times in a network of 500 servers; the data of the first start and of ten minutes; 1,000 real clients behind one bridge, for `qpost-net/src/mesh/throttle.rs`.
 11. **Imports.** `qpost-client`, `-rounds`, `-net`, `-keystore`, `-store` and `-daemon` still import the traits through `qpost-runtime`, which therefore has `cfg` attributes for WebAssembly. Import `qpost-environment` there, and delete them.
     Moving each `impl LocalClient` out of the routes' files would delete the daemon's `allow(dead_code)`.

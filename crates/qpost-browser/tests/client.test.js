@@ -14,10 +14,9 @@ import {
   PHONE,
   retryUntilSuccess,
 } from "../../qpost-daemon/web/tests/browser.js";
-import { launchProfile, TARGET_DIRECTORY } from "../../qpost-daemon/web/tests/localnet.js";
+import { launchProfile, PAGE_DIRECTORY } from "../../qpost-daemon/web/tests/localnet.js";
 
 const PASSPHRASE = "the passphrase in the browser";
-const PAGE_DIRECTORY = process.env.PAGE_DIRECTORY ?? join(TARGET_DIRECTORY, "page");
 
 const profileDirectory = await mkdtemp(join(tmpdir(), "qpost-profile-"));
 const context = await launchProfile(profileDirectory, PHONE);

@@ -11,8 +11,10 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const WORKSPACE = fileURLToPath(new URL("../../../..", import.meta.url));
-export const TARGET_DIRECTORY = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target");
+const TARGET_DIRECTORY = resolve(WORKSPACE, process.env.CARGO_TARGET_DIR ?? "target");
 const PROGRAM = join(TARGET_DIRECTORY, "debug/qpost");
+/** The output of crates/qpost-browser/build. */
+export const PAGE_DIRECTORY = process.env.PAGE_DIRECTORY ?? join(TARGET_DIRECTORY, "page");
 const PASSPHRASE = "the passphrase of each invited client";
 const ENVIRONMENT = { ...process.env, QPOST_PASSPHRASE: PASSPHRASE, QPOST_NEW_PASSPHRASE: PASSPHRASE };
 
