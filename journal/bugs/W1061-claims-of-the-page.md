@@ -9,6 +9,8 @@
 | A file that its recipient deleted is "Expired", and should be sent anew | One state serves an expiry and a refusal. | A file's label and advice are its own. The sender cannot tell a deletion from a lost caption, so the label names both. |
 | Mail stayed visible after a wipe | The page waited for the answer to its own request. It learned of a command's wipe only from the client, and waited 30 s for a suspended one, while the command ends after 10 s. | A request to wipe removes the mail from every tab at once. If a task takes 1 s, the page asks for the lock's state, which needs no disk, and conceals the mail if that takes 1 s too. |
 
+The first text for a third party's group said that both still read each other. A run of three clients showed that the blocker gets nothing from the blocked writer.
+
 Concealing the mail whenever a task takes 3 s was rejected, because a search on a slow disk would blank the page.
 
 **Tests.** `reading_is_complete_only_with_a_recent_mailbox_reply_and_no_waiting_cell`, and five tests of the page that fail on release 0.5.0. The deleted file's

@@ -32,7 +32,7 @@ fn describe_effect(GroupCard { summary, members }: &GroupCard, contact: ClientId
             "They are removed from your group, and the other members are told. Unblocking does not add them again."
         }
         Some(owner) if owner == contact => "They own this group, so you cannot write there during the block.",
-        Some(_) => "They still get what you write in this group, and you what they write. Leave it to stop that.",
+        Some(_) => "They still get what you write in this group. You do not see what they write there.",
     })
 }
 

@@ -16,7 +16,7 @@ export function findNotice(contact) {
   if (contact.group) return findGroupNotice(contact.group);
   if (contact.is_blocked) {
     const text =
-      "This contact's direct messages are hidden, new ones are not fetched, and none is sent to it. It still gets what you write in a group that you share.";
+      "This contact's messages are hidden, new ones are not fetched, and no direct message is sent to it. It still gets what you write in a group that you share.";
     return { title: "Blocked", text, action: "Unblock" };
   }
   if (contact.replacement_id !== null) {

@@ -91,7 +91,7 @@ test("the Block dialog states the effect on each shared group", async () => {
     [owner, "Ben", /They are removed from your group, and they and the other members are told/],
     [owner, "client0", /They are removed from your group, and the other members are told/],
     [member, "Ana", /They own this group/],
-    [member, "client0", /They still get what you write in this group/],
+    [member, "client0", /They still get what you write in this group. You do not see what they write/],
   ])) {
     await page.locator("#back").click();
     await page.getByRole("searchbox").fill(name);
