@@ -28,9 +28,11 @@ use crate::conversation::Frame;
 const ENVELOPE_VERSION: u8 = 2;
 /// A multiple of 8, so that whole bytes fill all 31 bits of every element.
 const PACKED_ELEMENTS: usize = CIPHERTEXT_ELEMENTS.end - CIPHERTEXT_ELEMENTS.start;
-pub(crate) const PACKED_BYTES: usize = PACKED_ELEMENTS * 31 / 8;
+/// The bytes that the ciphertext elements of a body hold.
+pub const PACKED_BYTES: usize = PACKED_ELEMENTS * 31 / 8;
 const REPRESENTATIVE_BYTES: usize = 32;
-pub(crate) const AEAD_TAG_BYTES: usize = 16;
+/// The bytes that ChaCha20-Poly1305 adds to a plaintext.
+pub const AEAD_TAG_BYTES: usize = 16;
 const AUTHENTICATOR_BYTES: usize = 16;
 /// The padded length of the version, the sender and the frame.
 const CONTENT_BYTES: usize = PACKED_BYTES - REPRESENTATIVE_BYTES - AEAD_TAG_BYTES - AUTHENTICATOR_BYTES;

@@ -5,14 +5,15 @@ use std::ops::RangeInclusive;
 
 use qpost_protocol::{Round, SubmissionId};
 
+use super::files::{FileAction, FileChunk, FileHistory, FileItem, Files};
 use super::incoming::{CompleteMessage, ReceivedHeader};
-use super::payload::Header;
+use super::payload::{Header, VERSION_MARKER};
 use super::receipts::Receipts;
 use super::transmission::{Stage, Transmission};
 use super::unconfirmed::{HeaderState, UnconfirmedMessage};
 use super::{
-    Action, ChunkSet, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage, ShownMessage,
-    Transition,
+    Action, ChunkSet, Conversation, History, HistoryEntry, Incoming, MessageId, Outgoing, Payload, SealedMessage,
+    ShownMessage, Transition,
 };
 use crate::rules::is_rule_enabled;
 use crate::{Arrival, Watermark};
@@ -21,14 +22,18 @@ use crate::{Arrival, Watermark};
 const EARLIER_MEMBERSHIP_ID: MessageId = MessageId(0);
 
 /// What the choice of a key needs of a message.
-pub(crate) struct GroupText {
+pub struct GroupText {
+    /// Its identifier.
     pub id: MessageId,
     /// `None` if it is deleted or held.
     pub outbox_id: Option<u64>,
     /// Present once its header has left.
     pub sequence: Option<u64>,
+    /// The time at which it was queued.
     pub sent_unix_millis: u64,
+    /// Whether a part waits to be submitted.
     pub is_queued: bool,
+    /// Whether all parts are delivered.
     pub is_delivered: bool,
     /// Whether it is queued only to repeat saved cells, which can have been delivered in any row.
     pub is_repeated: bool,
@@ -38,6 +43,18 @@ pub(crate) struct GroupText {
     pub row_count: u64,
     /// Its parts were submitted in these.
     pub rounds: RangeInclusive<Round>,
+}
+
+/// The oldest message with a queued part.
+pub struct QueuedText {
+    /// Its identifier.
+    pub id: MessageId,
+    /// The predecessor that its header names, or will name.
+    pub previous_id: Option<MessageId>,
+    /// The sequence number of that header.
+    pub sequence: u64,
+    /// Whether every earlier message is delivered.
+    pub follows_delivered_texts: bool,
 }
 
 impl UnconfirmedMessage {
@@ -70,13 +87,24 @@ impl Outgoing {
         self.messages.iter().find(|(_, message)| message.is_queued()).map(|(&id, _)| id)
     }
 
+    /// Returns the oldest message with a queued part.
+    pub fn find_first_queued_text(&self) -> Option<QueuedText> {
+        let id = self.find_first_queued_id()?;
+        let (previous_id, sequence) = match &self.messages[&id].header {
+            HeaderState::Sent(header) => (header.previous_id, header.sequence),
+            _ => (self.chain_end.last_id, self.chain_end.next_sequence),
+        };
+        let follows_delivered_texts = self.find_first_undelivered().is_some_and(|(&first_id, _)| first_id == id);
+        Some(QueuedText { id, previous_id, sequence, follows_delivered_texts })
+    }
+
     /// Returns the sequence number of the next header.
     pub(crate) fn get_next_sequence(&self) -> u64 {
         self.chain_end.next_sequence
     }
 
     /// Iterates oldest first.
-    pub(crate) fn iter_group_texts(&self) -> impl Iterator<Item = GroupText> {
+    pub fn iter_group_texts(&self) -> impl Iterator<Item = GroupText> {
         self.messages.iter().map(|(&id, message)| {
             let (sequence, sent_unix_millis) = match message.header {
                 HeaderState::Sent(ref header) => (Some(header.sequence), header.sent_unix_millis),
@@ -181,7 +209,7 @@ impl Outgoing {
 
     /// Returns a bound on the messages that may leave, or `None` if no queued one may. A deleted message that is not delivered holds
     /// back the later ones, whose lower floors would otherwise replace that of its floor cell.
-    pub(crate) fn find_last_sendable_id(&self) -> Option<MessageId> {
+    pub fn find_last_sendable_id(&self) -> Option<MessageId> {
         let is_holding =
             |message: &UnconfirmedMessage| message.outbox_id.is_none() && message.get_stage() < Stage::Delivered;
         match self.messages.iter().find(|(_, message)| is_holding(message) && is_rule_enabled!(AwaitFloorCell)) {
@@ -235,9 +263,70 @@ impl Outgoing {
     }
 }
 
+impl Conversation {
+    /// Returns whether a part, a chunk or an abort to a group is not delivered.
+    pub fn has_undelivered_group_cell(&self) -> bool {
+        self.outgoing.has_undelivered_message() || self.files.outgoing.has_undelivered_item()
+    }
+
+    /// Returns the oldest text or file that a restart can make this client send again.
+    pub fn find_first_group_id(&self) -> Option<MessageId> {
+        self.outgoing.messages.keys().next().copied().into_iter().chain(self.files.outgoing.iter_ids().next()).min()
+    }
+
+    /// Iterates over the texts and the files that have a queued part or chunk, and are not deleted. A caption can occur twice.
+    pub fn iter_queued_group_ids(&self) -> impl Iterator<Item = MessageId> {
+        let texts = self.outgoing.messages.iter().filter(|(_, text)| text.outbox_id.is_some() && text.is_queued());
+        texts.map(|(&id, _)| id).chain(self.files.outgoing.iter_queued_chunks().map(|(id, _)| id))
+    }
+
+    /// Returns the caption and the index of the chunk that is sent to a group next. No receipt limits those.
+    pub fn find_next_group_chunk(&self) -> Option<(MessageId, u8)> {
+        self.files.outgoing.iter_queued_chunks().next()
+    }
+
+    /// Returns the payload of a group's cell: that of [`Outgoing::poll_group_payload`], and the queued aborts and `chunk` as far as they fit.
+    pub fn poll_group_payload(
+        &mut self,
+        submission: SubmissionId,
+        sealed_messages: &BTreeMap<MessageId, SealedMessage>,
+        chunk: Option<FileChunk>,
+    ) -> Payload {
+        let mut payload = self.outgoing.poll_group_payload(submission, sealed_messages);
+        payload.parts.iter().for_each(|part| self.files.outgoing.handle_sent_part(part.id));
+        payload.file_items = self.files.outgoing.poll_group_items(submission, chunk, payload.count_free_file_bytes());
+        payload
+    }
+}
+
+impl Files {
+    /// Applies and removes the chunks and the aborts of a `payload` of one writer to a group. `history` needs the files of
+    /// [`Payload::iter_group_ids`].
+    pub fn handle_group_items(
+        &mut self,
+        payload: &mut Payload,
+        arrival: Arrival,
+        history: &FileHistory,
+    ) -> Vec<FileAction> {
+        let mut items = std::mem::take(&mut payload.file_items);
+        items.retain(|item| matches!(item, FileItem::Chunk(_) | FileItem::Abort(_)));
+        self.handle_items(items, payload.round, arrival, history).1
+    }
+}
+
 impl Payload {
+    /// Reverses [`Self::to_bytes`] for the cell of a group, if that is well-formed.
+    pub fn from_group_bytes(bytes: &[u8]) -> Option<Self> {
+        Self::from_versioned_bytes(bytes.strip_prefix(&VERSION_MARKER)?)
+    }
+
+    /// Iterates over the text of each part, and over the caption of each chunk and abort.
+    pub fn iter_group_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.parts.iter().map(|part| part.id).chain(self.file_items.iter().filter_map(FileItem::find_incoming_id))
+    }
+
     /// Removes the time from the identifier of the predecessor in the header with `sequence`. That message must be below the floor.
-    pub(crate) fn mask_predecessor(&mut self, sequence: u64) {
+    pub fn mask_predecessor(&mut self, sequence: u64) {
         let headers = self.parts.iter_mut().filter_map(|part| part.header.as_mut());
         for header in headers.filter(|header| header.sequence == sequence) {
             header.previous_id = header.previous_id.map(MessageId::mask_time);

@@ -30,7 +30,7 @@ use qpost_protocol::{Round, SubmissionId};
 use serde::{Deserialize, Serialize};
 
 pub use content::{CompressedContent, Content, Message};
-pub(crate) use group_streams::GroupText;
+pub use group_streams::{GroupText, QueuedText};
 pub use id::MessageId;
 pub use incoming::{Action, ChunkSet, History, HistoryEntry, Incoming, ShownMessage};
 pub use outgoing::{CancelScope, Cancellation, IdleMessage, IdleScope, Outgoing, Progress};

@@ -140,7 +140,8 @@ impl Payload {
         payload.is_well_formed().then_some(payload)
     }
 
-    pub(crate) fn is_well_formed(&self) -> bool {
+    /// Returns whether each part and each item is within its limits.
+    pub fn is_well_formed(&self) -> bool {
         let is_well_formed = |part: &Part| {
             matches!(part.sealing, Sealing::Hpke(_) | Sealing::ReleasedHpke(..))
                 && part.index < part.count

@@ -1,5 +1,7 @@
 //! The files to one peer that have no receipt.
 
+mod groups;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use qpost_protocol::{Round, SubmissionId};
@@ -262,7 +264,12 @@ impl OutgoingFiles {
                 (transfer.query, transfer.query_round) = (Some(Transmission::Submitted(submission)), Some(round));
             }
         }
-        let Some(chunk) = chunk.filter(|chunk| self.find_next_chunk() == Some((chunk.id, chunk.index))) else { return };
+        let chunk = chunk.filter(|chunk| self.find_next_chunk() == Some((chunk.id, chunk.index)));
+        chunk.into_iter().for_each(|chunk| self.push_chunk(submission, chunk, list));
+    }
+
+    /// Adds `chunk` to `list` if it fits.
+    fn push_chunk(&mut self, submission: SubmissionId, chunk: FileChunk, list: &mut ItemList) {
         let (id, index) = (chunk.id, usize::from(chunk.index));
         if let Some(transfer) = self.transfers.get_mut(&id).filter(|_| list.try_push_item(FileItem::Chunk(chunk))) {
             transfer.chunks[index] = transfer.chunks[index].apply_submission(submission);

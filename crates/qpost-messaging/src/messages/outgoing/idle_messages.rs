@@ -15,8 +15,6 @@ use crate::messages::payload::{PART_CAPACITY_BYTES, PART_OVERHEAD_BYTES};
 use crate::messages::transmission::Stage;
 use crate::messages::unconfirmed::UnconfirmedMessage;
 
-const MAX_PARTS_PER_CELL: usize = PART_CAPACITY_BYTES / PART_OVERHEAD_BYTES;
-
 /// A message that the caller stores outside of its [`Outgoing`].
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct IdleMessage {
@@ -51,6 +49,9 @@ impl UnconfirmedMessage {
 }
 
 impl Outgoing {
+    /// The most parts of messages in one cell.
+    pub const MAX_PARTS_PER_CELL: usize = PART_CAPACITY_BYTES / PART_OVERHEAD_BYTES;
+
     /// Returns the scope of [`crate::messages::Conversation::handle_payload`].
     pub fn get_payload_scope(&self, received: &ReceivedPayload) -> IdleScope {
         let receipts = &received.payload.receipts;
@@ -70,7 +71,7 @@ impl Outgoing {
         counts.extend(
             self.messages
                 .iter()
-                .map(|(&id, message)| (id, if message.is_queued() { MAX_PARTS_PER_CELL + 1 } else { 1 })),
+                .map(|(&id, message)| (id, if message.is_queued() { Self::MAX_PARTS_PER_CELL + 1 } else { 1 })),
         );
         counts
     }
