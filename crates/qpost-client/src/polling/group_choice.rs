@@ -15,6 +15,8 @@ const DISPLACEMENT_PASSES: u64 = 4;
 /// The passes of which one prefers old lines, so that new ones cannot take all polls. It is coprime to [`DISPLACEMENT_PASSES`].
 const CATCH_UP_PASSES: u64 = 3;
 
+type Candidates = [Option<(PageRank, Page)>; COLUMN_COUNT];
+
 /// The best page of each column for the groups of a client.
 pub struct GroupPageChoice<'a> {
     scans: &'a ScanForecast,
@@ -22,7 +24,11 @@ pub struct GroupPageChoice<'a> {
     /// The polls of other fetches whose reply may still arrive.
     unanswered: &'a [&'a Poll],
     /// By the lowest [`Precedence`] of the page, and by column.
-    best: [[Option<(PageRank, Page)>; COLUMN_COUNT]; Precedence::COUNT],
+    best: [Candidates; Precedence::COUNT],
+    /// Those that precede the cells of groups.
+    best_before_cells: Candidates,
+    /// By column: whether the backlog has chosen a cell of a group.
+    has_group_cell: [bool; COLUMN_COUNT],
 }
 
 /// The greatest is preferred.
@@ -36,21 +42,32 @@ struct PageRank {
 impl<'a> GroupPageChoice<'a> {
     pub fn new(scans: &'a ScanForecast, unanswered: &'a [&'a Poll]) -> Self {
         let pages = scans.get_header().window.list_pages(&scans.inputs.scheme, scans.inputs.round);
-        Self { scans, pages, unanswered, best: Default::default() }
+        Self {
+            scans,
+            pages,
+            unanswered,
+            best: Default::default(),
+            best_before_cells: Default::default(),
+            has_group_cell: Default::default(),
+        }
     }
 
     fn is_pass_multiple_of(&self, pass_count: u64) -> bool {
         (self.scans.inputs.round / PASS_ROUNDS).is_multiple_of(pass_count)
     }
 
-    /// Offers the pages that `scan` needs, and that the fetch covers.
-    pub fn offer_pages(&mut self, scan: &GroupScan) {
+    /// Offers the pages that `scan` needs, and that the fetch covers. `polls` are those that the backlog has chosen.
+    pub fn offer_pages(&mut self, scan: &GroupScan, polls: &[Option<Poll>; COLUMN_COUNT]) {
+        for (has_group_cell, poll) in self.has_group_cell.iter_mut().zip(polls) {
+            *has_group_cell |= matches!(poll, Some(Poll::Cell(key)) if scan.has_group_cell(*key));
+        }
         let (code, prefers_old_lines) = (self.scans.inputs.scheme.code, self.is_pass_multiple_of(CATCH_UP_PASSES));
         for ((page, column), demand) in scan.list_page_demands(&self.pages, code, prefers_old_lines) {
-            let PageDemand { urgency, order, precedence } = demand;
+            let PageDemand { urgency, order, precedence, precedes_group_cells } = demand;
             let is_not_polled = !self.unanswered.contains(&&Poll::Page { column, page });
             let precedence = if is_not_polled { precedence } else { Precedence::Dummy };
-            for best in &mut self.best[..=precedence as usize] {
+            let before_cells = (precedes_group_cells && is_not_polled).then_some(&mut self.best_before_cells);
+            for best in self.best[..=precedence as usize].iter_mut().chain(before_cells) {
                 best[column] = best[column].max(Some((PageRank { is_not_polled, urgency, order }, page)));
             }
         }
@@ -91,8 +108,14 @@ impl<'a> GroupPageChoice<'a> {
         }
         let required = self.list_required_precedences(backlog, polls);
         for pair in (0..FETCH_CELLS).map(|column| [column, get_partner_column(column)]) {
-            let [Some(first), Some(second)] = pair.map(|column| required[column]) else { continue };
-            let candidates = &self.best[first.max(second) as usize];
+            let [first, second] = pair.map(|column| required[column]);
+            let mut candidates = first
+                .zip(second)
+                .map_or_else(Candidates::default, |(first, second)| self.best[first.max(second) as usize]);
+            if pair.iter().all(|&column| polls[column].is_none() || self.has_group_cell[column]) {
+                pair.into_iter()
+                    .for_each(|column| candidates[column] = candidates[column].max(self.best_before_cells[column]));
+            }
             let mut columns = Vec::from_iter(pair.into_iter().filter(|&column| candidates[column].is_some()));
             if !columns.is_empty() && !self.scans.has_second_part {
                 columns = Vec::from_iter(columns.into_iter().max_by_key(|&column| candidates[column]));

@@ -46,6 +46,8 @@ const MAX_CONFIRMATION_URGENCY: u64 = 7;
 const ANNOUNCER_WEIGHT: u64 = 4;
 /// The urgency that a page from [`CATCH_UP_URGENCY`] on gains in a pass that prefers old lines, unless its lines are recent.
 const CATCH_UP_BONUS: u64 = LONG_URGENCY;
+/// The urgency that an announcer's page gains once an unread line of it is due. No page of a group reaches it.
+const DUE_ANNOUNCEMENT_BONUS: u64 = 1 << 10;
 /// The age of an unread line from which its page precedes a flood.
 const MIN_DUE_AGE: u64 = 8;
 
@@ -74,6 +76,8 @@ pub(super) struct PageDemand {
     /// The greatest is preferred among pages of one urgency.
     pub order: u64,
     pub precedence: Precedence,
+    /// Whether it replaces the poll of a group's cell in every pass.
+    pub precedes_group_cells: bool,
 }
 
 /// Consecutive lines of one writer that are not finished.
@@ -284,6 +288,11 @@ impl GroupScan {
         })
     }
 
+    /// Returns whether `key` is a cell of this group, which is not the announcements.
+    pub(super) fn has_group_cell(&self, key: CellKey) -> bool {
+        !self.is_announcements && self.found_cells.contains_key(&key)
+    }
+
     /// Returns the submission round of `key`, if an entry of this group has named it.
     pub fn find_cell_round(&self, key: CellKey) -> Option<Round> {
         self.found_cells.get(&key).map(|cell| cell.round)
@@ -444,6 +453,7 @@ impl GroupScan {
                 _ if age >= min_due_age => Precedence::Flood,
                 _ => Precedence::Dummy,
             },
+            precedes_group_cells: false,
         };
         let first_demand = unread.map(|(first_line, line_count)| {
             let age = end_line - first_line;
@@ -452,7 +462,13 @@ impl GroupScan {
                 ..=MAX_RECENT_AGE => age,
                 _ => CATCH_UP_URGENCY,
             };
-            create_demand(age, (urgency, !first_line), MIN_DUE_AGE)
+            let demand = create_demand(age, (urgency, !first_line), MIN_DUE_AGE);
+            let is_due_announcement = self.is_announcements && age >= MIN_DUE_AGE;
+            PageDemand {
+                urgency: demand.urgency + if is_due_announcement { DUE_ANNOUNCEMENT_BONUS } else { 0 },
+                precedes_group_cells: is_due_announcement,
+                ..demand
+            }
         });
         let second_demand = read.map(|(first_line, line_count)| {
             let age = end_line - first_line;
@@ -476,6 +492,7 @@ impl GroupScan {
             urgency: if is_expiring(end_line - first_line) { CATCH_UP_URGENCY } else { LOST_URGENCY },
             order: compute_fingerprint(&(first_line, end_line)).into(),
             precedence: Precedence::Dummy,
+            precedes_group_cells: false,
         });
         let demands = [first_demand, second_demand, lost_demand].into_iter().flatten();
         let precedence = demands.clone().map(|demand| demand.precedence).max()?;

@@ -101,7 +101,7 @@ pub(super) fn add_group_polls(
 ) {
     if !groups.is_empty() {
         let mut choice = GroupPageChoice::new(scans, unanswered);
-        groups.iter().for_each(|group| choice.offer_pages(&group.scan));
+        groups.iter().for_each(|group| choice.offer_pages(&group.scan, polls));
         choice.fill_polls(backlog, polls);
     }
 }

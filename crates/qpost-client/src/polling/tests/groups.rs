@@ -334,3 +334,30 @@ fn member_that_has_read_12_writers_of_one_column_gets_no_notice_of_loss_with_a_r
     assert!(group.unread.is_empty());
     assert!(!group.has_loss, "W706");
 }
+
+/// Returns the sorted rounds until a member of a group with 23 writers has read one announcement, after `absent_rounds` with `text_count` texts.
+fn list_announcement_rounds(absent_rounds: u64, text_count: usize) -> Vec<u64> {
+    let mut rounds = Vec::from_iter((0..41).map(|seed| {
+        let mut model = start_member(23, false, seed);
+        model.join_group(vec![ClientId(4999 - seed as u32)], true);
+        model.run_rounds(20);
+        model.publish_rounds(absent_rounds, 0, 0);
+        model.add_group_cells(0, text_count, absent_rounds);
+        model.add_group_cells(1, 1, absent_rounds);
+        let start_round = model.inputs.round;
+        while !model.groups[1].unread.is_empty() && model.inputs.round < start_round + 1000 {
+            model.run_round(0);
+        }
+        model.inputs.round - start_round
+    }));
+    rounds.sort_unstable();
+    rounds
+}
+
+#[test]
+fn returning_member_reads_an_announcement_before_the_texts_of_its_group() {
+    for (absent_rounds, max_rounds) in [(60, 11), (200, 10), (1440, 10)] {
+        let rounds = list_announcement_rounds(absent_rounds, 300);
+        assert!(rounds[36] <= max_rounds && rounds[40] <= 20, "after {absent_rounds} rounds: {rounds:?}");
+    }
+}

@@ -269,7 +269,7 @@ impl Reader {
         polls: &mut [Option<Poll>; COLUMN_COUNT],
     ) -> Result<()> {
         let mut choice = GroupPageChoice::new(scans, unanswered);
-        records.list_group_scans()?.iter().for_each(|(_, scan)| choice.offer_pages(scan));
+        records.list_group_scans()?.iter().for_each(|(_, scan)| choice.offer_pages(scan, polls));
         choice.fill_polls(&self.backlog, polls);
         Ok(())
     }
