@@ -35,9 +35,10 @@ pub use erasure::{Deletion, DeletionOutcome, MessageOutcome, MessageTimer, Shown
 pub use error::{ClientError, ErrorKind};
 pub use escape::{escape_json, escape_line, escape_lines};
 pub use files::{FileStatus, NewFile, check_file_length};
-pub use groups::{ANNOUNCEMENTS_ID, GroupCard, GroupError, GroupMember, GroupSummary, MemberChanges, is_group_id};
+pub use groups::{ANNOUNCEMENTS_ID, GroupCard, GroupError, GroupMember, GroupSummary, MemberChanges};
 pub use groups::{GroupPurpose, select_group};
 pub use mail::{Draft, ExpectedDraft, NewMessage, Recipients, check_text_length};
+pub use qpost_groups::ConversationId;
 pub use qpost_keystore::{
     IDENTITY_FILE, Identity, KeystoreError, Passphrase, PassphraseSource, Protected, change_linked_passphrase,
     change_passphrase, file_names, read_protected_identity,

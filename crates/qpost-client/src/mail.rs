@@ -6,10 +6,10 @@ use qpost_protocol::contact::get_ledger_id;
 use qpost_protocol::parameters::MAX_TEXT_BYTES;
 use serde::Serialize;
 
+use crate::ConversationId;
 use crate::contacts::{Contacts, SearchQuery};
 use crate::creation::derive_message_secret;
 use crate::error::{ClientError, Result};
-use crate::groups::is_group_id;
 use crate::{
     Client, ConversationMessage, ConversationSummary, Deletion, InboxFilter, InboxMessage, NewFile, OutboxMessage,
     SearchResult, ShownMessages,
@@ -113,7 +113,9 @@ impl Client {
         let expected_draft = is_draft.then(|| Draft { text: text.clone(), also_to });
         let queue_all = move |client: &Client| {
             let recipients = Contacts::open(client)?.list_recipients(recipients)?;
-            if file.is_some() && recipients.iter().any(|recipient| is_group_id(recipient.id)) {
+            if file.is_some()
+                && recipients.iter().any(|recipient| !ConversationId::from_number(recipient.id).is_contact())
+            {
                 return Err(crate::GroupError::HasFile.into());
             }
             let file = file.map(|file| client.encrypt_file(&file)).transpose()?;
@@ -219,7 +221,7 @@ impl Client {
     pub async fn reveal_messages(&self, peer: ClientId) -> Result<()> {
         let reveal_messages = move |client: &Client| {
             Contacts::open(client)?.get_contact(peer)?;
-            if is_group_id(peer) {
+            if !ConversationId::from_number(peer).is_contact() {
                 return client.reveal_group_messages(peer);
             }
             let is_revoked = client.rounds.files.open_directory()?.get_revoked().contains(get_ledger_id(peer));

@@ -20,8 +20,9 @@ use qpost_rounds::Directory;
 pub use search::SearchQuery;
 pub(crate) use senders::{BlockedMailboxes, find_owner, name_senders};
 
+use crate::ConversationId;
 use crate::error::{ClientError, ErrorKind, Result};
-use crate::groups::{create_group_contact, is_group_id};
+use crate::groups::create_group_contact;
 use crate::store::Transaction;
 use crate::{Client, Recipients};
 
@@ -89,7 +90,7 @@ impl<'a> Contacts<'a> {
     }
 
     fn get_recipient(&self, id: ClientId) -> Result<Contact> {
-        if is_group_id(id) {
+        if !ConversationId::from_number(id).is_contact() {
             return self.client.check_group_writer(&self.directory, id).and_then(|()| self.get_contact(id));
         }
         let contact = self.get_contact(id)?;
@@ -109,7 +110,7 @@ impl<'a> Contacts<'a> {
         if let Some(contact) = self.client.store.read(|records| records.find_contact(id))? {
             return Ok(contact);
         }
-        if is_group_id(id) {
+        if !ConversationId::from_number(id).is_contact() {
             let group =
                 self.client.store.read(|records| records.find_group(id))?.ok_or(ClientError::UnknownContact(id))?;
             return Ok(create_group_contact(id, &group, self.client.identity.network));
@@ -120,7 +121,11 @@ impl<'a> Contacts<'a> {
 
     /// Like [`Self::get_contact`], but refuses a group.
     fn get_person(&self, id: ClientId) -> Result<Contact> {
-        if is_group_id(id) { Err(ClientError::UnknownContact(id)) } else { self.get_contact(id) }
+        if !ConversationId::from_number(id).is_contact() {
+            Err(ClientError::UnknownContact(id))
+        } else {
+            self.get_contact(id)
+        }
     }
 
     fn find_id_holder(&self, id: ClientId) -> Result<Option<IdHolder>> {
@@ -157,7 +162,7 @@ impl<'a> Contacts<'a> {
 
     /// Returns the clients that had the name of `contact` before it.
     pub fn list_earlier_ids(&self, contact: &Contact) -> Result<BTreeSet<ClientId>> {
-        if is_group_id(contact.id) {
+        if !ConversationId::from_number(contact.id).is_contact() {
             return Ok(BTreeSet::new());
         }
         let mut ids = self.list_namesake_ids(contact)?;
@@ -179,7 +184,7 @@ impl<'a> Contacts<'a> {
     }
 
     fn create_card(&self, contact: &Contact) -> Result<ContactCard> {
-        if is_group_id(contact.id) {
+        if !ConversationId::from_number(contact.id).is_contact() {
             return self.client.load_group_summary(&self.directory, contact.id).map(ContactCard::from_group);
         }
         let (id, store) = (contact.id, &self.client.store);

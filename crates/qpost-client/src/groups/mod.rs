@@ -7,6 +7,7 @@ mod error;
 mod forwarding;
 mod selection;
 
+use qpost_groups::ConversationId;
 use qpost_messaging::groups::{
     ANNOUNCEMENTS_NAME, Change, ChangeError, Group, MAX_GROUP_NAME_BYTES, MAX_MEMBERS, MAX_WRITERS, Membership,
 };
@@ -24,13 +25,8 @@ use crate::error::{ClientError, ErrorKind, Result};
 use crate::store::Transaction;
 use crate::{Client, Recipients};
 
-/// The identifier of the announcements. Those of groups follow it.
-pub const ANNOUNCEMENTS_ID: ClientId = ClientId(0xff << 24);
-
-/// Returns whether `id` is that of a group's conversation, or of the announcements.
-pub fn is_group_id(id: ClientId) -> bool {
-    id >= ANNOUNCEMENTS_ID
-}
+/// The number of the announcements' conversation.
+pub const ANNOUNCEMENTS_ID: ClientId = ConversationId::Announcements.to_number();
 
 /// Returns the peer of the conversation of `group`, which has `id`.
 pub(crate) fn create_group_contact(id: ClientId, group: &Group, network: NetworkId) -> Contact {

@@ -24,9 +24,9 @@ use super::cell_requests::{CellRequest, Mail};
 use super::mail_choice::MailChoice;
 use super::pin_check::PinCheck;
 use super::reader::Reader;
+use crate::ConversationId;
 use crate::creation::derive_message_secret;
 use crate::error::Result;
-use crate::groups::is_group_id;
 use crate::polling::{MailboxReading, Poll, has_block_tail};
 use crate::store::{
     ADDED_MAILBOXES, ALL_KEYS, DEFERRED_CELLS, PendingSubmissions, ROUND_MILLIS, SINGLE_KEY, Store, SubmissionEpoch,
@@ -497,7 +497,7 @@ impl Worker {
         if let (Some(Some(payload)), Some(&cell_id)) =
             (pending.unresolved.get(&id.round), pending.cell_ids.get(&id.round))
             && !payload.part_keys.is_empty()
-            && !is_group_id(payload.peer)
+            && ConversationId::from_number(payload.peer).is_contact()
         {
             pending.lost.insert(id.round, (payload.clone(), cell_id));
             if pending.lost.len() > CONFIRMED_SUBMISSION_COUNT {

@@ -49,7 +49,11 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns the clients whose keys are pinned.
     pub fn list_known_contacts(&self) -> Result<Vec<ClientId>> {
-        Ok(self.list_peer_ids()?.into_iter().filter(|&id| !crate::is_group_id(id)).collect())
+        Ok(self
+            .list_peer_ids()?
+            .into_iter()
+            .filter(|&id| crate::ConversationId::from_number(id).is_contact())
+            .collect())
     }
 
     /// Returns those, and the groups that have a conversation.

@@ -25,7 +25,7 @@ impl Transaction<'_> {
         let entries = self.list_last_entries(peer, 0..end_position, usize::MAX)?;
         self.mark_read(peer, end_position)?;
         self.erase_draft_text(peer)?;
-        if crate::is_group_id(peer) {
+        if !crate::ConversationId::from_number(peer).is_contact() {
             self.abandon_disappeared_texts(peer)?;
         }
         self.delete_entries(peer, &entries, true)?;
@@ -85,7 +85,9 @@ impl Transaction<'_> {
     /// Returns whether deleted messages are still sent to `peer`. This client can decrypt what is sealed for itself or a group, and an
     /// unblocking must not send a deleted text.
     pub(super) fn keeps_deleted_messages(&self, peer: &Peer) -> bool {
-        peer.contact.id != self.mailbox_ids[0] && !crate::is_group_id(peer.contact.id) && !peer.state.is_blocked
+        peer.contact.id != self.mailbox_ids[0]
+            && crate::ConversationId::from_number(peer.contact.id).is_contact()
+            && !peer.state.is_blocked
     }
 
     /// Keeps sending the notices of a new lifetime among `outbox_ids`, because the setting outlasts the deletion.
@@ -104,7 +106,7 @@ impl Transaction<'_> {
 
     /// A text to a group keeps its state without its sealed form, because a floor cell replaces each of its resends.
     pub(super) fn detach_messages(&mut self, peer: &mut Peer, is_deleted: impl Fn(u64) -> bool) -> Result<()> {
-        if !crate::is_group_id(peer.contact.id) {
+        if crate::ConversationId::from_number(peer.contact.id).is_contact() {
             peer.conversation.outgoing.unlink_successors(&is_deleted);
         } else {
             for message in peer.conversation.outgoing.list_progress() {
@@ -126,7 +128,7 @@ impl Transaction<'_> {
                     _ => {}
                 }
             }
-        } else if !crate::is_group_id(peer.contact.id) {
+        } else if crate::ConversationId::from_number(peer.contact.id).is_contact() {
             peer.conversation.outgoing.abandon_deleted_messages();
         }
         Ok(())

@@ -54,7 +54,9 @@ impl Transaction<'_> {
             let outcome = match state {
                 MessageState::Expired => DeletionOutcome::FileStopped,
                 // If its cell fails or is stranded, only a floor cell follows.
-                MessageState::Saved if crate::is_group_id(to_id) => DeletionOutcome::MayArrive,
+                MessageState::Saved if !crate::ConversationId::from_number(to_id).is_contact() => {
+                    DeletionOutcome::MayArrive
+                }
                 _ if !state.is_unsent() => DeletionOutcome::Sent,
                 _ if is_file_held => DeletionOutcome::MayArrive,
                 _ if is_caption_saved => file_outcome,
@@ -78,7 +80,7 @@ impl Transaction<'_> {
                 continue;
             }
             // A floor cell replaces a deleted text to a group.
-            let is_text_sent = (!message.is_erased || !crate::is_group_id(message.to_id))
+            let is_text_sent = (!message.is_erased || crate::ConversationId::from_number(message.to_id).is_contact())
                 && old_messages.get(&message.id).is_some_and(|old| remaining_ids.contains(&(message.to_id, old.id)));
             message.outcome = match *file {
                 Some((id, _)) if self.get_peer(message.to_id)?.conversation.files.outgoing.has_file(id) => {

@@ -11,7 +11,7 @@ use super::task_index::Peer;
 use super::timeline::TimelineEntry;
 use super::{ALL_KEYS, Key, OUTBOX, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
-use crate::{MessageState, is_group_id};
+use crate::{ConversationId, MessageState};
 
 /// By peer, message identifier or 0, and outbox identifier.
 const DISAPPEARED_MESSAGES: Table<DisappearedMessage> = Table::with_version(223, 1);
@@ -50,7 +50,7 @@ impl<Raw: Readable> Records<Raw> {
         let message =
             messages.find(|message| message.outbox_id == outbox_id).ok_or(ClientError::UnknownMessage(outbox_id))?;
         let is_abandoned = message.state != MessageState::Read
-            && !is_group_id(message.peer)
+            && ConversationId::from_number(message.peer).is_contact()
             && !message.is_being_sent(&self.load_complete_peer(message.peer)?);
         Ok(if is_abandoned { MessageState::Expired } else { message.state })
     }
@@ -68,7 +68,7 @@ impl<Raw: Readable> Records<Raw> {
     /// Returns the peer and the identifier of each message to a contact that has disappeared without a receipt.
     pub(super) fn list_disappeared_ids(&self) -> Result<Vec<(ClientId, MessageId)>> {
         let messages = self.list_values(DISAPPEARED_MESSAGES, ALL_KEYS, usize::MAX)?.into_iter();
-        let messages = messages.filter(|message| !is_group_id(message.peer));
+        let messages = messages.filter(|message| ConversationId::from_number(message.peer).is_contact());
         Ok(messages.filter_map(|message| Some((message.peer, message.id?))).collect())
     }
 }

@@ -15,7 +15,7 @@ use super::sending::PART_COUNTS;
 use super::task_index::Peer;
 use super::{ALL_KEYS, HISTORY, Key, Readable, Records, Table, Transaction, get_peer_keys};
 use crate::error::{ClientError, Result};
-use crate::{MessageState, is_group_id};
+use crate::{ConversationId, MessageState};
 
 /// By peer and outbox identifier.
 const HELD_MESSAGES: Table<HeldMessage> = Table::with_version(158, 1);
@@ -165,7 +165,7 @@ impl Transaction<'_> {
         let held = self.take_held_message(record.to_id, outbox_id)?.ok_or(ClientError::NotReleasable(outbox_id))?;
         self.update_peer(record.to_id, |records, peer| {
             if !held.is_caption_saved {
-                let keeps_id = !is_group_id(record.to_id)
+                let keeps_id = ConversationId::from_number(record.to_id).is_contact()
                     && !held.is_overtaken
                     && peer.conversation.outgoing.can_append_id(held.id);
                 // A recipient orders by identifier and time, so both are new or neither is.

@@ -18,7 +18,7 @@ use super::timer_clock::MIN_ERROR_MILLIS;
 use super::timers::TIMER_SETTINGS;
 use super::{ALL_KEYS, INBOX, Readable, Records, SINGLE_KEY, Table, Transaction, get_peer_keys};
 use crate::error::Result;
-use crate::{MessageState, is_group_id};
+use crate::{ConversationId, MessageState};
 
 /// The peer, the position and the reference of a message, and the time of its writing.
 type PendingTimer = (ClientId, u64, MessageReference, u64);
@@ -80,7 +80,8 @@ impl<Raw: Readable> Records<Raw> {
         let Some(restore) = self.get(RESTORE, SINGLE_KEY)? else { return Ok(false) };
         let bound = self.get(ROUND_TIMES, SINGLE_KEY)?.zip(restore.sending_round);
         if bound.is_some_and(|(times, round)| times.get_start_millis(round.saturating_add(1)) <= unix_millis)
-            || (is_group_id(peer) && !self.find_group(peer)?.is_some_and(|group| group.is_owned()))
+            || (!ConversationId::from_number(peer).is_contact()
+                && !self.find_group(peer)?.is_some_and(|group| group.is_owned()))
         {
             return Ok(false);
         }
@@ -101,7 +102,7 @@ impl<Raw: Readable> Records<Raw> {
     /// Returns whether an unread cell can have a setting that the conversation with `peer` had at `unix_millis`.
     fn has_unread_setting(&self, peer: ClientId, unix_millis: u64, unread_cells: &impl UnreadCells) -> Result<bool> {
         let has_cell = |setter| unread_cells.get_watermark(setter).lowest_pending_row.is_some();
-        if !is_group_id(peer) {
+        if ConversationId::from_number(peer).is_contact() {
             return Ok(has_cell(peer));
         }
         let owner = self.find_group(peer)?.and_then(|group| group.owner);
@@ -329,7 +330,7 @@ impl Transaction<'_> {
         unix_millis: u64,
     ) -> Result<()> {
         let reference = MessageReference::Inbox(index);
-        if is_group_id(peer) {
+        if !ConversationId::from_number(peer).is_contact() {
             self.schedule_missed_timer(&self.load_setting_history(peer)?, (peer, position, reference, unix_millis))
         } else if self.may_lack_own_change(peer, unix_millis)? {
             Ok(())
@@ -393,7 +394,7 @@ impl Transaction<'_> {
                     self.bound_written_time(message.sent_unix_millis, message.first_round)?
                 }
                 // Its round is not stored, so a time after its arrival counts as unknown.
-                MessageReference::Inbox(index) if is_group_id(peer) => {
+                MessageReference::Inbox(index) if !ConversationId::from_number(peer).is_contact() => {
                     let stated_millis = self.get_erasable(INBOX, (index, 0, 0))?.map(|record| record.sent_unix_millis);
                     stated_millis.filter(|&millis| millis <= entry.unix_millis).unwrap_or(0)
                 }

@@ -154,7 +154,10 @@ impl Transaction<'_> {
             self.update_peer(id, |records, peer| {
                 let (keys, outgoing) = (records.load_encapsulated_keys(id)?, &mut peer.conversation.outgoing);
                 for message in outgoing.list_progress() {
-                    if message.outbox_id.is_none() && !keys.contains_key(&message.id) && !crate::is_group_id(id) {
+                    if message.outbox_id.is_none()
+                        && !keys.contains_key(&message.id)
+                        && crate::ConversationId::from_number(id).is_contact()
+                    {
                         outgoing.abandon_message(message.id);
                     }
                 }

@@ -15,8 +15,8 @@ use super::resends::REQUEUED_MESSAGES;
 use super::task_index::{Peer, PeerState, Task};
 use super::timeline::MessageReference;
 use super::{COUNTERS, OUTBOX, OUTBOX_TEXTS, PEER_STATES, SINGLE_KEY, Table, Transaction};
+use crate::ConversationId;
 use crate::error::Result;
-use crate::groups::is_group_id;
 use crate::{Event, MessageState, OutboxRecord};
 
 /// By outbox identifier, for each confirmed message that had several parts.
@@ -214,7 +214,7 @@ impl Transaction<'_> {
             Ok(peer.is_held(directory)? || peer.conversation.outgoing.is_resend_rate_reached(round))
         };
         for (id, _) in self.list_turns(task)? {
-            if groups.contains(&id) || !(is_group_id(id) || must_wait(id)?) {
+            if groups.contains(&id) || (ConversationId::from_number(id).is_contact() && !must_wait(id)?) {
                 return Ok(Some(id));
             }
         }
@@ -237,7 +237,9 @@ impl Transaction<'_> {
     ) -> Result<Option<ClientId>> {
         let next =
             if groups.is_empty() { None } else { self.find_next_peer((Task::SendPart, round), directory, groups)? };
-        next.filter(|&id| is_group_id(id)).map(|id| self.end_turn(Task::SendPart, id, round).map(|()| id)).transpose()
+        next.filter(|&id| !ConversationId::from_number(id).is_contact())
+            .map(|id| self.end_turn(Task::SendPart, id, round).map(|()| id))
+            .transpose()
     }
 
     /// Moves `peer` before the others, because the network has refused or lost its cell.
@@ -298,7 +300,7 @@ impl Transaction<'_> {
             if state.is_unsent() && !was_unsent {
                 self.update_resend_record(id, |record| record.resend_count += 1)?;
                 // A deleted text to a group is never resent.
-                if is_group_id(message.to_id) {
+                if !ConversationId::from_number(message.to_id).is_contact() {
                     self.stop_timer(crate::MessageReference::Outbox(id))?;
                 }
             }

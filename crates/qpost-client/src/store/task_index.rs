@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::deletion::HIGHEST_DELETED_IDS;
 use super::{Key, PEER_STATES, PEERS, Readable, Records, SINGLE_KEY, SLOT_OWNERS, TASK_INDEX, Transaction};
+use crate::ConversationId;
 use crate::MessageState;
 use crate::error::{ClientError, Result};
-use crate::groups::is_group_id;
 
 /// A verified contact and the conversation with it.
 #[derive(Serialize, Deserialize)]
@@ -62,13 +62,13 @@ impl Peer {
     /// Returns whether the user allows receipts and session requests to the peer.
     pub fn is_accepted(&self) -> bool {
         !self.state.is_blocked
-            && !is_group_id(self.contact.id)
+            && ConversationId::from_number(self.contact.id).is_contact()
             && (self.state.is_approved || self.conversation.outgoing.has_written())
     }
 
     /// Returns whether no cell at all may be sent to the peer.
     pub fn is_held(&self, directory: &Directory) -> Result<bool> {
-        if is_group_id(self.contact.id) {
+        if !ConversationId::from_number(self.contact.id).is_contact() {
             return Ok(self.state.is_held_group);
         }
         Ok(self.state.is_blocked
@@ -92,7 +92,7 @@ impl Peer {
         let needs_scan = !files.outgoing.is_empty()
             || outgoing.is_backing_off()
             || messages.iter().any(|message| message.outbox_id.is_none());
-        let has_receipts = !is_group_id(self.contact.id);
+        let has_receipts = ConversationId::from_number(self.contact.id).is_contact();
         let tasks = [
             (Task::SendPart, first_queued.map(|message| message.outbox_id.unwrap_or(0))),
             (Task::CheckTimeouts, outgoing.find_timeout_start().filter(|_| has_receipts)),
@@ -138,7 +138,7 @@ impl<Raw: Readable> Records<Raw> {
 
     /// A store of release 0.1.0 has approvals, but no states.
     pub(super) fn get_peer_state(&self, id: ClientId) -> Result<PeerState> {
-        if is_group_id(id) {
+        if !ConversationId::from_number(id).is_contact() {
             let state = self.get(PEER_STATES, (id.0.into(), 0, 0))?.unwrap_or_default();
             return Ok(PeerState { is_held_group: self.is_group_held(id)?, ..state });
         }

@@ -183,7 +183,7 @@ impl<Raw: Readable> Records<Raw> {
     pub(super) fn list_candidate_indices(&self, senders: &SearchQuery) -> Result<BTreeSet<u64>> {
         let mut indices = BTreeSet::new();
         for StoredSummary { peer_id, name, .. } in self.list_values(SUMMARIES, ALL_KEYS, usize::MAX)? {
-            if crate::is_group_id(peer_id) || senders.matches_text(&name) {
+            if !crate::ConversationId::from_number(peer_id).is_contact() || senders.matches_text(&name) {
                 let entries = self.list_last_entries(peer_id, 0..u64::MAX, usize::MAX)?;
                 indices.extend(entries.into_iter().filter_map(|entry| match entry.reference {
                     MessageReference::Inbox(index) => Some(index),

@@ -59,7 +59,7 @@ impl<Raw: Readable> Records<Raw> {
 
     /// Returns the setting of `contact`. A new conversation has the latest one of the earlier devices with its name.
     pub fn get_contact_setting(&self, contact: &Contact) -> Result<TimerSetting> {
-        if crate::is_group_id(contact.id) || self.find_contact(contact.id)?.is_some() {
+        if !crate::ConversationId::from_number(contact.id).is_contact() || self.find_contact(contact.id)?.is_some() {
             return self.get_timer_setting(contact.id);
         }
         self.find_inherited_setting(contact).map(|inherited| inherited.map(|(_, setting)| setting).unwrap_or_default())
@@ -69,7 +69,7 @@ impl<Raw: Readable> Records<Raw> {
     fn find_inherited_setting(&self, contact: &Contact) -> Result<Option<(ClientId, TimerSetting)>> {
         let (mut latest, name_key) = (None::<(_, TimerSetting)>, compute_name_key(&contact.name));
         for id in self.tables.list_keys(TIMER_SETTINGS)?.into_iter().map(|key| ClientId(key.0 as u32)) {
-            if !crate::is_group_id(id)
+            if crate::ConversationId::from_number(id).is_contact()
                 && self.find_contact(id)?.is_some_and(|other| compute_name_key(&other.name) == name_key)
             {
                 let setting = self.get_timer_setting(id)?;
@@ -189,10 +189,10 @@ fn is_progressing(file: &FileStatus) -> bool {
 impl Transaction<'_> {
     /// Makes the next message to `peer` carry a new setting.
     pub fn change_timer_setting(&mut self, peer: ClientId, lifetime_seconds: Option<u32>) -> Result<()> {
-        if crate::is_group_id(peer) && !self.get_group(peer)?.is_owned() {
+        if !crate::ConversationId::from_number(peer).is_contact() && !self.get_group(peer)?.is_owned() {
             return Err(crate::GroupError::ChangesLifetime.into());
         }
-        if crate::is_group_id(peer) {
+        if !crate::ConversationId::from_number(peer).is_contact() {
             self.update_group(peer, |_, group| {
                 group.requeue_snapshots();
                 Ok(())
@@ -239,7 +239,9 @@ impl Transaction<'_> {
             return self.record_setting(peer, setting);
         }
         let is_later = old_setting.merge_setting(setting) == setting;
-        if setting.shortens_lifetime(old_setting) || (is_later && crate::is_group_id(peer)) {
+        if setting.shortens_lifetime(old_setting)
+            || (is_later && !crate::ConversationId::from_number(peer).is_contact())
+        {
             self.store_unmarked_setting(peer, setting)?;
         }
         self.add_to_setting_history(peer, setting)?;
@@ -248,7 +250,7 @@ impl Transaction<'_> {
 
     /// Makes the result of [`Records::find_setting_after_restore`] the current setting, although it can be an earlier one.
     fn apply_setting_after_restore(&mut self, peer: ClientId) -> Result<()> {
-        if !crate::is_group_id(peer)
+        if crate::ConversationId::from_number(peer).is_contact()
             && let Some(setting) = self.find_setting_after_restore(peer)?
         {
             self.insert(UNMARKED_CHANGES, (peer.0.into(), 0, 0), &())?;
@@ -305,7 +307,8 @@ impl Transaction<'_> {
         if [old_setting, carried_setting] == [TimerSetting::default(); 2] {
             return Ok(());
         }
-        let is_adopted = !crate::is_group_id(peer) || self.get_group(peer)?.owner == Some(writer);
+        let is_adopted =
+            crate::ConversationId::from_number(peer).is_contact() || self.get_group(peer)?.owner == Some(writer);
         if is_adopted {
             self.record_setting(peer, carried_setting)?;
             self.record_concurrent_setting(peer, carried_setting)?;

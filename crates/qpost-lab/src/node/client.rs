@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::Either;
 use qpost_admin::format_client_name;
-use qpost_client::{Client, ClientError, Event, KeyApproval, MessageState, NewFile, Recipients, is_group_id};
+use qpost_client::{Client, ClientError, ConversationId, Event, KeyApproval, MessageState, NewFile, Recipients};
 use qpost_protocol::{ClientId, Round};
 use qpost_runtime::Environment;
 use qpost_server::ByteCounts;
@@ -97,7 +97,7 @@ async fn release_held_messages(client: &Client) -> Result<()> {
     // The store's first update detects the copy.
     client.set_idle_seconds(None).await?;
     for message in client.list_outbox().await? {
-        if message.delivery.needs_release && !is_group_id(message.record.to_id) {
+        if message.delivery.needs_release && ConversationId::from_number(message.record.to_id).is_contact() {
             client.release_message(message.record.id).await?;
         }
     }

@@ -8,6 +8,7 @@ mod sending;
 
 use std::ops::RangeInclusive;
 
+use qpost_groups::{ConversationId, LocalGroupId};
 use qpost_messaging::groups::{Group, Membership, V1Group};
 use qpost_protocol::ClientId;
 use qpost_protocol::codec::encode;
@@ -112,7 +113,7 @@ impl Transaction<'_> {
         if group.owner.is_some() {
             let count = self.get_single(GROUP_COUNT)? + 1;
             self.insert(GROUP_COUNT, SINGLE_KEY, &count)?;
-            id.0 = id.0.checked_add(count).filter(|&id| id < KEY_OWNER.0).ok_or(GroupError::TooManyGroups)?;
+            id = ConversationId::Group(LocalGroupId::from_ordinal(count).ok_or(GroupError::TooManyGroups)?).to_number();
         }
         self.store_group(id, group).map(|()| id)
     }

@@ -11,13 +11,17 @@ use qpost_rounds::Directory;
 use super::super::sending::PART_COUNTS;
 use super::super::task_index::Task;
 use super::super::{Readable, Records, Transaction};
+use crate::ConversationId;
 use crate::error::Result;
-use crate::groups::is_group_id;
 
 impl<Raw: Readable> Records<Raw> {
     /// Returns the groups that have a queued part.
     pub fn list_sending_groups(&self) -> Result<Vec<ClientId>> {
-        Ok(self.list_due_peers(Task::SendPart, u64::MAX)?.into_iter().filter(|&id| is_group_id(id)).collect())
+        Ok(self
+            .list_due_peers(Task::SendPart, u64::MAX)?
+            .into_iter()
+            .filter(|&id| !ConversationId::from_number(id).is_contact())
+            .collect())
     }
 
     /// Returns whether a cell to group `id` is not delivered.
@@ -29,7 +33,7 @@ impl<Raw: Readable> Records<Raw> {
 impl Transaction<'_> {
     /// Fixes who may read the new message `message_id`, if `peer` is a group.
     pub(in crate::store) fn record_group_audience(&mut self, peer: ClientId, message_id: MessageId) -> Result<()> {
-        if !is_group_id(peer) {
+        if ConversationId::from_number(peer).is_contact() {
             return Ok(());
         }
         self.update_group(peer, |records, group| {

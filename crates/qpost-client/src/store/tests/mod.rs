@@ -11,6 +11,7 @@ mod disk_faults;
 mod erasure;
 mod file_transfers;
 mod files;
+mod group_conversion;
 mod groups;
 mod held_messages;
 mod inbox_listing;

@@ -10,8 +10,8 @@ use clap::Args;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use qpost_client::{
-    ANNOUNCEMENTS_ID, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageTimer, SearchQuery,
-    SearchResult, ShownMessages, Trust, is_group_id,
+    ANNOUNCEMENTS_ID, ConversationId, Direction, FileStatus, InboxFilter, InboxMessage, Membership, MessageTimer,
+    SearchQuery, SearchResult, ShownMessages, Trust,
 };
 use qpost_daemon::LocalClient;
 use serde::Serialize;
@@ -299,7 +299,7 @@ pub fn run_search(args: SearchArgs) -> Result<()> {
 
 fn write_search_result(output: &mut impl Write, result: SearchResult, is_key_changed: bool) -> io::Result<()> {
     let SearchResult { peer_id, mut name, message, .. } = result;
-    if is_group_id(peer_id) {
+    if !ConversationId::from_number(peer_id).is_contact() {
         name = format!(
             "{}group {name:?}",
             message.author.map(|author| format!("{} in ", author.name)).unwrap_or_default()

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanDuration;
 use qpost_client::{
-    Cancellation, ClientStatus, Delivery, MessageState, OutboxMessage, OutboxRecord, ReadingProgress, is_group_id,
+    Cancellation, ClientStatus, ConversationId, Delivery, MessageState, OutboxMessage, OutboxRecord, ReadingProgress,
 };
 
 use super::erasure::describe_timer;
@@ -78,7 +78,7 @@ pub fn run_outbox(args: OutboxArgs) -> Result<()> {
         let details = describe_delivery(message).map(|details| format!("  ({details})")).unwrap_or_default();
         let file = message.file.as_ref().map(|file| format!("  [{}]", describe_file(file))).unwrap_or_default();
         let timer = message.timer.as_ref().map(|timer| format!("  [{}]", describe_timer(timer))).unwrap_or_default();
-        let kind = if is_group_id(message.to_id) { "group " } else { "" };
+        let kind = if !ConversationId::from_number(message.to_id).is_contact() { "group " } else { "" };
         writeln!(
             output,
             "{id:>id_width$}  {state:<9}  {byte_count:>5}  {kind}{}{file}{timer}{details}",
@@ -147,7 +147,7 @@ pub(super) fn describe_delivery(message: &OutboxMessage) -> Option<String> {
         _ if message.delivery.needs_release => {
             "HELD until you decide: `qpost release` sends it, and `qpost cancel` removes it".to_owned()
         }
-        _ if is_held && is_group_id(message.to_id) => {
+        _ if is_held && !ConversationId::from_number(message.to_id).is_contact() => {
             "HELD, because you may not write there; `qpost group list` says why, and `qpost cancel` removes it"
                 .to_owned()
         }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use qpost_client::{
-    ANNOUNCEMENTS_ID, ClientError, GroupError, GroupPurpose, GroupSummary, MessageState, Obstacle, OutboxMessage,
-    is_group_id,
+    ANNOUNCEMENTS_ID, ClientError, ConversationId, GroupError, GroupPurpose, GroupSummary, MessageState, Obstacle,
+    OutboxMessage,
 };
 use qpost_daemon::LocalClient;
 use qpost_protocol::ClientId;
@@ -185,7 +185,7 @@ impl WaitArgs {
     fn check_recipient(&self, id: ClientId) -> Result<()> {
         let needs_receipt = matches!(self.wait, Some(AwaitedState::Read));
         ensure!(
-            !(needs_receipt && is_group_id(id)),
+            !needs_receipt || ConversationId::from_number(id).is_contact(),
             "nothing was queued: groups send no receipts, so use --wait delivered"
         );
         Ok(())
@@ -323,7 +323,7 @@ fn describe_pending(
         (_, MessageState::Delivered) if !client.get_contact(message.to_id)?.has_answered => {
             Ok(Some(format!("message {id} is delivered, and gets a receipt once its recipient accepts you or replies")))
         }
-        _ if is_group_id(message.to_id) => {
+        _ if !ConversationId::from_number(message.to_id).is_contact() => {
             let cause = client.get_group(message.to_id)?.summary.obstacle_description;
             Ok(Some(format!(
                 "message {id} is still in state {state}{}",
