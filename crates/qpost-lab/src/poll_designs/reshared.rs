@@ -71,8 +71,10 @@ pub(super) async fn answer_fetches(network: &mut Network, fetches: &[Fetch]) -> 
         let rows = ServerRows { shares: code_shares, server, row_elements: code.get_row_elements() };
         Ok(scan_windows(
             &plan,
-            &endorse_selectors(session, selectors, Readiness::Ready).await?.0,
-            |fetch| scanned.contains(&fetch.id),
+            &endorse_selectors(session, selectors, Readiness::Ready)
+                .await?
+                .0
+                .take_fetches(&plan, |fetch| scanned.contains(&fetch.id)),
             &rows,
         ))
     });

@@ -52,22 +52,19 @@ pub fn has_window_rows(
     }) && has_page_rows(&fetch.header.window.pages, stored_rows, lines, has_rows)
 }
 
-/// Returns this server's share of the reply to each included fetch. It blocks, and reads a row once per residue class.
+/// Returns this server's share of the reply to each fetch. It blocks, and reads a row once per residue class.
 ///
 /// The share is `None` unless the server has the fetch's selectors and every row of its window. Any other value would be
 /// an error that depends on the selector, and the gateway sees errors.
 pub fn scan_windows(
     plan: &PollPlan,
     selectors: &SelectorShares,
-    is_included: impl Fn(&PlannedFetch) -> bool,
     source: &(impl RowSource + Sync),
 ) -> Vec<Option<Vec<Fp>>> {
     let source = &PlannedRows { plan, source };
     let create_reply = |(fetch, selectors): (&PlannedFetch, &Vec<_>)| {
-        (!selectors.is_empty()
-            && is_included(fetch)
-            && has_window_rows(fetch, &plan.rows, &plan.lines, |rows| source.has_rows(rows)))
-        .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(plan.get_width(fetch))])
+        (!selectors.is_empty() && has_window_rows(fetch, &plan.rows, &plan.lines, |rows| source.has_rows(rows)))
+            .then(|| vec![Fp::ZERO; fetch.scheme.get_reply_share_length(plan.get_width(fetch))])
     };
     let mut replies = Vec::from_iter(plan.fetches.iter().zip(&selectors.fetches).map(create_reply));
     let (mut scans_by_class, mut scans_by_series) =

@@ -59,6 +59,18 @@ pub struct SelectorShares {
     pub holders: ServerSet,
 }
 
+impl SelectorShares {
+    /// Moves out the selectors of those fetches of `plan` for which `is_taken` holds. A scan of the result answers only those, and
+    /// its end frees their memory.
+    pub fn take_fetches(&mut self, plan: &PollPlan, is_taken: impl Fn(&PlannedFetch) -> bool) -> Self {
+        let take_selectors = |(fetch, selectors)| if is_taken(fetch) { std::mem::take(selectors) } else { Vec::new() };
+        Self {
+            fetches: plan.fetches.iter().zip(&mut self.fetches).map(take_selectors).collect(),
+            holders: self.holders.clone(),
+        }
+    }
+}
+
 /// Selector shares that must not be used before [`endorse_selectors`](super::endorse_selectors).
 pub struct UnendorsedSelectors {
     pub(super) shares: SelectorShares,

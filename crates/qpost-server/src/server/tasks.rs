@@ -242,7 +242,7 @@ pub(super) async fn start_tasks(
     spawn_task!(|context| run_accusations(&context, &evidence));
     spawn_on_thread!(|polls| async {
         let pipeline = PollPipeline { polls: &polls, opened_fetches: fetch_sender, stored: repair_view };
-        run_attempts(&polls.driver, &pipeline).await
+        pipeline.run_polls().await
     });
     let backlog = Arc::new(MessageBacklog::default());
     spawn_on_thread!(|backlog, entry, polls| async {

@@ -364,7 +364,7 @@ fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
             .map(|row| get_entry_pair(first_entry + row))
             .map(|[low, high]| selector[low] * selector[high])
             .sum();
-        assert_eq!(scan_windows(&plan, &selectors, |_| true, &source)[0].as_ref().unwrap()[186], Fp::new(3) * expected);
+        assert_eq!(scan_windows(&plan, &selectors, &source)[0].as_ref().unwrap()[186], Fp::new(3) * expected);
     }
 }
 
@@ -372,9 +372,9 @@ fn scan_weights_each_row_by_its_pair_throughout_the_longest_window() {
 fn voided_rows_read_as_zeros_whatever_the_server_stores() {
     let (mut plan, selectors, source) = create_constant_scan(500, 1, Window::from_end(10));
     plan.voided_rows = vec![0..2, 7..20];
-    let voided = scan_windows(&plan, &selectors, |_| true, &source);
+    let voided = scan_windows(&plan, &selectors, &source);
     (plan.rows, plan.voided_rows) = (2..7, Vec::new());
-    assert!(voided == scan_windows(&plan, &selectors, |_| true, &source) && voided[0].is_some());
+    assert!(voided == scan_windows(&plan, &selectors, &source) && voided[0].is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -502,7 +502,7 @@ fn measures_the_scan_on_the_reference_network() {
     {
         let ((plan, selectors, source), start) =
             (create_constant_scan(server_count, fetch_count, window), std::time::Instant::now());
-        scan_windows(&plan, &selectors, |_| true, &source);
+        scan_windows(&plan, &selectors, &source);
         let row_count = window.count_row_entries(&plan.fetches[0].scheme.levels);
         println!("{server_count} servers, {fetch_count} fetches of {row_count} rows: {:?}", start.elapsed());
     }

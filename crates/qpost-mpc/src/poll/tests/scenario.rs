@@ -248,7 +248,6 @@ impl Scenario {
             Ok(clients.into_iter().zip(scan_windows(
                 &plan,
                 &selectors,
-                |_| true,
                 &Store { code, id, fault: row_faults.get(&id).copied() },
             )))
         });

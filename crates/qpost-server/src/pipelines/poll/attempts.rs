@@ -1,6 +1,7 @@
 //! The servers answer each round's polls on shares, after that round's commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -37,7 +38,8 @@ use super::senders::SenderRank;
 use super::sufficiency::{SufficiencyRule, assess_readiness, has_fetched_rows};
 use super::width::{awaits_row_holders, find_required_count};
 use crate::attempt::{
-    Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, AttemptSession, wait_for_due_attempt,
+    Attempt, AttemptError, AttemptId, AttemptOutcome, AttemptPipeline, AttemptSession, run_attempts,
+    wait_for_due_attempt,
 };
 use crate::inputs::{ManifestFault, Selection, select_dealers};
 use crate::ledger::{LedgerState, LedgerView};
@@ -287,6 +289,7 @@ async fn prepare_scan<'a>(
         SenderRank::new(polls.context.id, selectors.holders.clone(), &manifest.light_servers)
     };
     let format = get_format(attempt.state.threshold, pad_set, &plan);
+    let selectors = selectors.into();
     let scan =
         Scan { opened: opened.clone(), plan, selectors, format, rank, dealing, scanned_multiplications: 0.into() };
     Ok(Progress::Endorsed(Box::new(EndorsedAttempt { scan, session, endorsements, is_last })))
@@ -366,11 +369,46 @@ impl PollPipeline<'_> {
 
     /// Opens the fetches of `round` again if further batches have arrived.
     fn update_fetches(&self, state: &LedgerState, round: Round) -> Arc<OpenedFetches> {
-        let batch_count = self.polls.forwarded_fetches.count_senders(round);
-        let current = self.opened_fetches.borrow().clone().filter(|opened| opened.batch_count >= batch_count);
-        let opened = current.unwrap_or_else(|| Arc::new(open_fetches(self.polls, state, round)));
-        self.opened_fetches.send_replace(Some(opened.clone()));
+        let (batch_count, current) =
+            (self.polls.forwarded_fetches.count_senders(round), self.opened_fetches.borrow().clone());
+        let is_current = |opened: &Arc<OpenedFetches>| opened.round == round && opened.batch_count >= batch_count;
+        let opened =
+            current.clone().filter(is_current).unwrap_or_else(|| Arc::new(open_fetches(self.polls, state, round)));
+        if current.is_none_or(|current| current.round <= round) {
+            self.opened_fetches.send_replace(Some(opened.clone()));
+        }
         opened
+    }
+
+    /// Withdraws the fetches before `round`. The next commit's mailboxes answer those of `round`, and need not answer them too.
+    fn withdraw_earlier_fetches(&self, round: Round) {
+        self.opened_fetches.send_if_modified(|current| current.take_if(|opened| opened.round < round).is_some());
+    }
+
+    /// Opens each round's fetches when its polls are due, so that they get their mailboxes although an earlier attempt still runs.
+    async fn open_due_fetches(&self) -> Infallible {
+        let context = &self.polls.context;
+        loop {
+            context.wait_for_membership().await;
+            let round = context.get_round();
+            context.sleep_until_round_time(round, 1.0).await;
+            self.withdraw_earlier_fetches(round);
+            tokio::time::sleep(context.timeouts.message).await;
+            self.wait_for_commit(round).await;
+            // After a suspension the fetches have expired.
+            if context.get_round() == round + 1 {
+                self.update_fetches(&context.get_view().state, round);
+            }
+        }
+    }
+
+    /// Runs the attempts for as long as this server's disk works.
+    pub async fn run_polls(&self) -> Result<Infallible, ServerError> {
+        tokio::select! {
+            biased;
+            result = run_attempts(&self.polls.driver, self) => result,
+            never = self.open_due_fetches() => Ok(never),
+        }
     }
 }
 
@@ -390,8 +428,7 @@ impl AttemptPipeline for PollPipeline<'_> {
     async fn begin_attempt(&self, id: AttemptId, is_first_of_round: bool) -> Option<(Arc<LedgerView>, usize)> {
         let context = &self.polls.context;
         if is_first_of_round {
-            // The next commit's mailboxes answer this round's fetches, and need not answer the previous round's too.
-            self.opened_fetches.send_replace(None);
+            self.withdraw_earlier_fetches(id.round);
             forward_fetches(self.polls, &context.get_view().state, id.round);
             // After a stall, the attempt would otherwise start before the other gateways' batches arrive.
             if id.round >= self.polls.start_round {

@@ -20,6 +20,9 @@ use super::scans::run_scans;
 use crate::pipelines::publish::CommittedMailboxes;
 use crate::{Phase, ServerError};
 
+/// The versions of the mailboxes that one round's fetches get. Gateways ignore further ones.
+const MAX_SENT_VERSIONS: usize = 2;
+
 /// Sends the `sum_set` of `shares`, which are the total or a partition of `mailboxes`, for the fetches that `is_answered` selects
 /// by whether they ask for all sums.
 fn send_sums(
@@ -86,18 +89,23 @@ pub async fn run_gateway(
     }
 }
 
-/// Sends each version of the mailboxes at most once for each round's fetches.
+/// Sends each version of the mailboxes at most once for each round's fetches, and at most [`MAX_SENT_VERSIONS`] of them.
 async fn answer_mailbox_reads(
     polls: &Polls,
     mut mailboxes: watch::Receiver<Option<Arc<CommittedMailboxes>>>,
     mut fetches: watch::Receiver<Option<Arc<OpenedFetches>>>,
 ) -> Infallible {
     let mut last_sent: Option<(Round, u64)> = None;
+    let mut sent_version_count = 0;
     // A slow disk must not delay the next total.
     let mut partition_reply = pin!(Fuse::terminated());
     loop {
         let available = fetches.borrow_and_update().clone().zip(mailboxes.borrow_and_update().clone());
-        let unsent = available.filter(|(opened, committed)| last_sent != Some((opened.round, committed.version)));
+        let unsent = available.filter(|(opened, committed)| {
+            last_sent.is_none_or(|(round, version)| {
+                round != opened.round || (version != committed.version && sent_version_count < MAX_SENT_VERSIONS)
+            })
+        });
         let send_when_due = async {
             let (opened, committed) = unsent?;
             let is_repeat = last_sent.is_some_and(|(_, version)| version == committed.version);
@@ -113,6 +121,8 @@ async fn answer_mailbox_reads(
         tokio::select! {
             biased;
             Some((opened, committed)) = send_when_due => {
+                let is_same_round = last_sent.is_some_and(|(round, _)| round == opened.round);
+                sent_version_count = if is_same_round { sent_version_count + 1 } else { 1 };
                 last_sent = Some((opened.round, committed.version));
                 partition_reply.set(send_partition(polls, opened, committed).fuse());
             }

@@ -224,7 +224,11 @@ impl Polls {
         let other_bytes = predict_other_bytes(state.get_parameters(), &scheme, live_count, opened.fetches.len());
         tracing::debug!(round = opened.round, other_bytes, "predicted the rest of the round");
         let unfinished = self.short_scans.borrow().iter().map(|scan| scan.count_unfinished_multiplications()).sum();
-        capacity.get_capacity(context.link_bytes_per_second, other_bytes, unfinished)
+        capacity.get_capacity(
+            context.link_bytes_per_second.min(context.download_bytes_per_second),
+            other_bytes,
+            unfinished,
+        )
     }
 
     /// Returns the capacities that the live members have announced last.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::poll::get_answer_rank;
 use qpost_protocol::reply::PollFormat;
@@ -34,11 +35,15 @@ const LONG_SCAN_NICENESS: i32 = 39;
 /// The fraction of the round after the next at which short fetches expire. Their clients wait until its end.
 const SHORT_SCAN_END_TIME: f64 = 0.85;
 
+/// The most fetches of a slice. Each has about 2 KB of state during its scan.
+const MAX_SLICE_LENGTH: usize = 8192;
+
 /// The endorsed selectors of one attempt.
 pub struct Scan {
     pub opened: Arc<OpenedFetches>,
     pub plan: PollPlan,
-    pub selectors: SelectorShares,
+    /// Those of the fetches that have yet to be scanned.
+    pub selectors: Mutex<SelectorShares>,
     pub format: PollFormat,
     pub rank: SenderRank,
     pub dealing: DealingMeasurement,
@@ -68,9 +73,9 @@ async fn answer_slice(sender: &mut PacedSender<'_>, tier: u32, ids: &[Submission
         open_row_reader(&polls.dropbox, scan.plan.get_code(), (tier == 0).then(|| polls.row_cache.clone()));
     let (round, start, included) =
         (scan.opened.round, Instant::now(), ClientSet::from_iter(ids.iter().map(|id| id.client)));
-    let (shared, scanned, environment) = (scan.clone(), included, &polls.context.environment);
-    let scan_slice =
-        move || scan_windows(&shared.plan, &shared.selectors, |fetch| scanned.contains(fetch.id.client), &reader);
+    let selectors = scan.selectors.lock().take_fetches(&scan.plan, |fetch| included.contains(fetch.id.client));
+    let (shared, environment) = (scan.clone(), &polls.context.environment);
+    let scan_slice = move || scan_windows(&shared.plan, &selectors, &reader);
     let run_scan = async {
         #[cfg(feature = "lab")]
         {
@@ -171,7 +176,8 @@ async fn answer_short_windows(sender: &mut PacedSender<'_>, has_waited: bool) {
             size.checked_sub(scan.plan.sum_work([**id]).multiplications).map(|rest| size = rest).is_some()
         };
         let slice;
-        (slice, unanswered) = unanswered.split_at(unanswered.iter().take_while(fits_slice).count().max(1));
+        (slice, unanswered) =
+            unanswered.split_at(unanswered.iter().take(MAX_SLICE_LENGTH).take_while(fits_slice).count().max(1));
         if !answer_slice(sender, 0, slice).await {
             return;
         }
