@@ -53,6 +53,16 @@ copy of the last six rounds counts as Byzantine, as it does in the ledger. A rep
 Cached rows have passed their checksums, and a server still replies only if its store holds the whole window. A stored row changes only when a restart of the network voids
 it. The plan masks those rows, and the cache ends with the server's tasks.
 
+## A second model's review
+
+| finding | change |
+|---|---|
+| A leader forges the victims' headers as long ones, which the budget defers with a valid proof. | A server tags a fetch, and counts it as deferred, only if the plan has its own header. |
+| A leader stalls a plan of one fetch, and every link then announces as little. | The limit scales from at least half of the previous round's bytes. |
+| A leader names an unlimited budget. | Servers also check an upper bound. |
+| A fetch that expires at some servers looked like a failure of whole rows. | A gateway that is late itself reports none, as before. |
+| An undetected old copy of a disk can endorse twice, which also concerns privacy. | None. The threat model states it. |
+
 ## What remains
 
 - The budget uses the mean server's bytes. It ignores that slow servers deal less, and that a slow gateway receives as many replies as a fast one.

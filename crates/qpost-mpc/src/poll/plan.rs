@@ -1,6 +1,6 @@
 //! The public decision of which fetches an attempt answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -80,7 +80,7 @@ pub struct PollPlan {
     /// Whether any of `fetches` has whole rows.
     pub(super) is_whole: bool,
     /// The fetches that exceed the budget.
-    pub(super) deferred_fetches: BTreeSet<SubmissionId>,
+    pub(super) deferred_fetches: BTreeMap<SubmissionId, PlannedFetch>,
     /// The predicted work of each of `fetches`.
     #[serde(skip)]
     pub(super) work_by_fetch: BTreeMap<SubmissionId, Work>,
@@ -107,6 +107,8 @@ impl PollPlan {
         });
         let Admission { admitted, deferred, priority_limit } =
             admit_fetches(&fetches, limits, config.participants.len());
+        let deferred =
+            fetches.iter().filter(|fetch| deferred.contains(&fetch.id)).map(|&fetch| (fetch.id, fetch)).collect();
         fetches.retain(|fetch| admitted.contains_key(&fetch.id));
         let is_whole =
             fetches.iter().any(|fetch| fetch.scheme.get_width(&fetch.header, limits.is_whole) == FetchWidth::Whole);
@@ -134,9 +136,10 @@ impl PollPlan {
         fetch.scheme.get_width(&fetch.header, self.is_whole)
     }
 
-    /// Returns whether the fetch `id` exceeds the budget, which has no room for a repetition either.
-    pub fn is_deferred(&self, id: SubmissionId) -> bool {
-        self.deferred_fetches.contains(&id)
+    /// Returns whether `fetch` exceeds the budget, which has no room for a repetition either. That does not hold for another
+    /// version than the plan's, whose header a leader may have forged in order to rank it last.
+    pub fn is_deferred(&self, fetch: &PlannedFetch) -> bool {
+        self.deferred_fetches.get(&fetch.id) == Some(fetch)
     }
 
     /// Returns the predicted work of those of `ids` that are answered.

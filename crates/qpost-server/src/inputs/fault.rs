@@ -51,8 +51,8 @@ pub enum ManifestFault {
     OmittedRows { rows: Range<u64>, stored_rows: Range<u64> },
     #[error("it names the rows {0:?} as lost, and enough servers have announced one of them")]
     HiddenRows(Range<u64>),
-    #[error("its budget is {budget:?}, and the announced capacities allow no less than {min_budget:?}")]
-    LowBudget { budget: qpost_mpc::poll::Work, min_budget: qpost_mpc::poll::Work },
+    #[error("its budget is {budget:?}, and the announced capacities allow {:?} to {:?}", limits[0], limits[1])]
+    WrongBudget { budget: qpost_mpc::poll::Work, limits: [qpost_mpc::poll::Work; 2] },
     #[error("it names a dropbox code with {0} lanes, which is not stored")]
     UnknownCode(usize),
     #[error("it names a fetch of another round or of no client: client {}, round {}", .0.client, .0.round)]

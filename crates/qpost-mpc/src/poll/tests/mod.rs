@@ -121,6 +121,15 @@ async fn batch_budget_defers_unscheduled_fetches_and_one_without_polls_is_not_pl
     assert_eq!(scenario.list_answered_fetches(0), [1, 3, 5, 7]);
 }
 
+#[test]
+fn plan_defers_no_other_version_of_a_fetch_than_its_own() {
+    let (mut plan, ..) = create_constant_scan(10, 1, Window::from_end(10));
+    let forged = plan.fetches.remove(0);
+    plan.deferred_fetches.insert(forged.id, forged);
+    let genuine = PlannedFetch { header: FetchHeader::default(), ..forged };
+    assert!(plan.is_deferred(&forged) && !plan.is_deferred(&genuine));
+}
+
 #[tokio::test(start_paused = true)]
 async fn all_is_read_although_a_fifth_goes_silent_in_any_step() {
     for step in DEALING_STEPS.into_iter().chain([Step::PollValueCheck, Step::PollEndorsement]) {

@@ -223,9 +223,10 @@ async fn prepare_scan<'a>(
             AttemptError::LeftOut(manifest.leader)
         }
     })?;
-    let (budget, min_budget) = (inputs.1.budget, polls.collect_capacities(attempt.state).get_min_budget());
-    if !min_budget.fits_budget(budget) {
-        return Err(manifest.describe_refusal(ManifestFault::LowBudget { budget, min_budget }));
+    let (budget, capacities) = (inputs.1.budget, polls.collect_capacities(attempt.state));
+    let limits @ [min_budget, max_budget] = [capacities.get_min_budget(), capacities.get_max_budget()];
+    if !(min_budget.fits_budget(budget) && budget.fits_budget(max_budget)) {
+        return Err(manifest.describe_refusal(ManifestFault::WrongBudget { budget, limits }));
     }
     let mut session = attempt.start_session(&manifest);
     record.is_whole = manifest.inputs.details.row_holders.is_some();

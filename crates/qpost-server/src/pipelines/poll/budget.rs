@@ -42,6 +42,12 @@ impl Capacities {
     pub fn get_min_budget(&self) -> Work {
         self.get_ranked_capacity(self.ranked.len() / 2 + self.threshold, MAX_REDUCTION_FACTOR)
     }
+
+    /// Returns twice the most that it can choose, if t servers have announced more to it.
+    pub fn get_max_budget(&self) -> Work {
+        let work = self.get_ranked_capacity((self.ranked.len() / 2).saturating_sub(self.threshold + 1), 1);
+        work.combine_with(work, u64::saturating_add)
+    }
 }
 
 #[cfg(test)]
@@ -57,10 +63,11 @@ mod tests {
     }
 
     #[test]
-    fn t_false_capacities_change_no_budget_of_equal_servers_and_a_leader_can_only_halve_it() {
+    fn t_false_capacities_change_no_budget_of_equal_servers_and_a_leader_can_only_halve_or_double_it() {
         for value in [0, u64::MAX] {
             let capacities = rank_values(&[1000; 80], &[value; 20]);
             assert_eq!((capacities.choose_budget().bytes, capacities.get_min_budget().multiplications), (1000, 500));
+            assert_eq!(capacities.get_max_budget().bytes, 2000);
         }
         assert_eq!(rank_values(&[[1000; 40], [600; 40]].concat(), &[1000; 20]).choose_budget().bytes, 600);
         assert_eq!(rank_values(&[1000; 79], &[0; 21]).choose_budget().bytes, 500);
@@ -72,12 +79,13 @@ mod tests {
         for honest_count in (50..=80).cycle().take(1000) {
             let honest = Vec::from_iter((0..honest_count).map(|_| 1 << rng.random_range(0..40)));
             let mut draw_values = || Vec::from_iter((0..20).map(|_| 1 << rng.random_range(0..40)));
-            for (to_leader, to_verifier) in [(vec![0; 20], vec![u64::MAX; 20]), (draw_values(), draw_values())] {
+            for (to_leader, to_verifier) in
+                [(vec![0; 20], vec![u64::MAX; 20]), (vec![u64::MAX; 20], vec![0; 20]), (draw_values(), draw_values())]
+            {
                 let budget = rank_values(&honest, &to_leader).choose_budget();
-                assert!(
-                    rank_values(&honest, &to_verifier).get_min_budget().fits_budget(budget),
-                    "honest is {honest:?}"
-                );
+                let capacities = rank_values(&honest, &to_verifier);
+                assert!(capacities.get_min_budget().fits_budget(budget), "honest is {honest:?}");
+                assert!(budget.fits_budget(capacities.get_max_budget()), "honest is {honest:?}");
             }
         }
     }

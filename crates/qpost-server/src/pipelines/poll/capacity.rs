@@ -34,8 +34,9 @@ pub struct ScanCapacity {
     multiplications_per_second: f64,
     /// The time for which the latest slice read rows. It does not fall with the number of fetches.
     pub read_duration: Duration,
-    /// The predicted bytes of the latest plan.
-    planned_bytes: u64,
+    /// The round of the latest plan, and its predicted bytes or half of this value of the round before, whichever is more. A leader
+    /// that stalls a tiny plan thus cannot make the link seem as small.
+    recent_bytes: (Round, u64),
     /// The predicted bytes that the link carries in time, if it has recently been full.
     link_limit: Option<u64>,
     /// The latest round whose polls the link has not carried in time.
@@ -58,7 +59,7 @@ impl ScanCapacity {
             round_duration,
             multiplications_per_second: f64::INFINITY,
             read_duration: Duration::ZERO,
-            planned_bytes: 0,
+            recent_bytes: (0, 0),
             link_limit: None,
             full_link_round: None,
         }
@@ -89,7 +90,9 @@ impl ScanCapacity {
     /// Records that the polls of `round`, which were predicted to have `byte_count` bytes, have waited for the link for
     /// `duration` so far. Unless it `is_congested`, slow servers or failures were the cause.
     pub fn record_delay(&mut self, round: Round, byte_count: u64, duration: Duration, is_congested: bool) {
-        self.planned_bytes = byte_count;
+        let (latest_round, latest_bytes) = self.recent_bytes;
+        let byte_count = byte_count.max(if round > latest_round { latest_bytes / 2 } else { latest_bytes });
+        self.recent_bytes = (round.max(latest_round), byte_count);
         if is_congested && duration > self.round_duration.mul_f64(PLANNED_ROUND_FRACTION) {
             (self.link_limit, self.full_link_round) = (Some(self.scale_bytes(byte_count, duration)), Some(round));
         }
@@ -105,7 +108,8 @@ impl ScanCapacity {
 
     /// Records that the replies of a round before `round` are still queued.
     pub fn record_backlog(&mut self, round: Round) {
-        self.record_delay(round, self.planned_bytes, Duration::MAX, true);
+        (self.link_limit, self.full_link_round) =
+            (Some(self.scale_bytes(self.recent_bytes.1, Duration::MAX)), Some(round));
     }
 
     /// Returns the bytes that take the planned time, if `byte_count` take `duration`.
@@ -241,6 +245,14 @@ mod tests {
         let byte_counts = Vec::from_iter((0..16).map(run_round));
         assert!(byte_counts[3..9].iter().all(|count| (900..=1000).contains(count)), "byte_counts is {byte_counts:?}");
         assert_eq!(byte_counts[14..], [8000; 2], "byte_counts is {byte_counts:?}");
+    }
+
+    #[test]
+    fn stalled_attempt_with_a_tiny_plan_leaves_a_quarter_of_the_previous_bytes() {
+        let mut capacity = ScanCapacity::new(ROUND);
+        capacity.record_delay(1, 8000, SECOND, true);
+        (0..2).for_each(|_| capacity.record_delay(2, 1, 2 * ROUND, true));
+        assert_eq!(capacity.get_capacity(1 << 20, 0, 0).bytes, 2000);
     }
 
     #[test]

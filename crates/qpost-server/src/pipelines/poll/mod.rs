@@ -36,7 +36,7 @@ use qpost_protocol::epoch::Epoch;
 use qpost_protocol::poll::{FetchScheme, FetchUpload, list_gateways};
 use qpost_protocol::reply::{PadSet, PollFormat, RowAvailability};
 use qpost_protocol::wire::{Refusal, Response};
-use qpost_protocol::{Round, ServerId, ServerSet, SubmissionId};
+use qpost_protocol::{ClientId, Round, ServerId, ServerSet, SubmissionId};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::sleep_until;
 
@@ -210,6 +210,15 @@ impl Polls {
                 availability: self.assess_availability(&fetch.epoch),
             };
             fetch.request_syndromes(ReplyKind::Polls(format));
+        }
+    }
+
+    /// Records that this server is late for the fetches of `clients` in `round`. If others are too, that is no failure of whole
+    /// rows, after which those clients would ask for twice the work.
+    fn record_overload(&self, round: Round, clients: impl Iterator<Item = ClientId>) {
+        if let Some(relayed) = self.rounds.lock().get(&round) {
+            let fetches = clients.filter_map(|client| relayed.fetches.get(&client));
+            fetches.for_each(|fetch| fetch.plan.lock().is_planned = false);
         }
     }
 

@@ -100,7 +100,9 @@ impl<'a> PacedSender<'a> {
             let sent = send_poll_shares(self.polls, self.scan, burst);
             sent.into_iter().for_each(|(gateway, byte_count)| self.window.record_reply(gateway, byte_count));
         }
-        std::mem::take(&mut self.unsent_shares[gateway_index]).len()
+        let expired = std::mem::take(&mut self.unsent_shares[gateway_index]);
+        self.polls.record_overload(self.scan.opened.round, expired.iter().map(|(fetch, _)| fetch.get_client()));
+        expired.len()
     }
 
     /// Waits until a further burst may be queued. Returns false if `end_time` comes first.

@@ -58,7 +58,7 @@ pub struct RelayedFetch {
 #[derive(Clone, Copy, Default)]
 pub struct PlanSummary {
     pub priority_limit: PriorityLimit,
-    /// Whether the plan has the fetch.
+    /// Whether the plan has the fetch, and this server is not late for it.
     pub is_planned: bool,
     pub availability: RowAvailability,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use qpost_field::{Elements, Fp};
-use qpost_mpc::poll::PollPlan;
+use qpost_mpc::poll::{PlannedFetch, PollPlan};
 use qpost_protocol::codec::encode;
 use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::poll::FetchWidth;
@@ -186,7 +186,8 @@ pub fn send_reply_shares<'a>(
 
 /// Sends the gateways this server's tag for each of `opened` that `plan` defers.
 pub fn send_deferrals(polls: &Polls, opened: &OpenedFetches, plan: &PollPlan) {
-    let deferred = opened.iter_polls().filter(|(_, fetch)| plan.is_deferred(fetch.share.context.id));
+    let deferred =
+        opened.iter_polls().filter(|(_, fetch)| plan.is_deferred(&PlannedFetch::from_context(&fetch.share.context)));
     let tags = deferred.map(|(client, fetch)| (client, compute_deferral_tag(&fetch.link_key, fetch.share.context.id)));
     let mut messages = BTreeMap::<_, Vec<_>>::new();
     for (fetch, tag) in opened.attach_fetches(tags).into_iter().flatten() {

@@ -15,11 +15,11 @@ use qpost_mpc::poll::{PlannedFetch, PollPlan, SelectorShares, scan_windows};
 use qpost_protocol::poll::get_answer_rank;
 use qpost_protocol::reply::PollFormat;
 use qpost_protocol::schedule::LONG_SCAN_END_TIME;
-use qpost_protocol::{ClientId, ClientSet, Round, SubmissionId};
+use qpost_protocol::{ClientSet, Round, SubmissionId};
 use tokio::time::Instant;
 
 use super::capacity::DealingMeasurement;
-use super::fetches::OpenedFetches;
+use super::fetches::{OpenedFetch, OpenedFetches};
 use super::paced_sender::{PacedSender, send_poll_shares};
 use super::row_cache::run_early_reads;
 use super::row_reader::open_row_reader;
@@ -140,10 +140,10 @@ impl Scan {
 /// Passes `scan` to [`run_scans`], and tells the gateways of the other fetches that this server has no share for them.
 pub fn queue_scan(polls: &Polls, scan: Scan) {
     let planned = ClientSet::from_iter(scan.plan.get_fetches().iter().map(|fetch| fetch.id.client));
-    let is_unanswered = |&client: &ClientId| {
-        !planned.contains(client) && !scan.plan.is_deferred(SubmissionId { round: scan.opened.round, client })
-    };
-    let clients = scan.opened.iter_polls().map(|(client, _)| client).filter(is_unanswered);
+    let is_deferred = |fetch: &OpenedFetch| scan.plan.is_deferred(&PlannedFetch::from_context(&fetch.share.context));
+    let unanswered =
+        scan.opened.iter_polls().filter(|&(client, fetch)| !planned.contains(client) && !is_deferred(fetch));
+    let clients = unanswered.map(|(client, _)| client);
     send_poll_shares(
         polls,
         &scan,
@@ -164,6 +164,7 @@ async fn answer_short_windows(sender: &mut PacedSender<'_>, has_waited: bool) {
         // A slice that cannot even read its rows would only make the next scan as late.
         let is_late = has_waited || unanswered.len() < ids.len();
         if is_late && remaining <= polls.scan_capacity.lock().read_duration {
+            polls.record_overload(round, unanswered.iter().map(|id| id.client));
             tracing::warn!(
                 round,
                 "dropping {} expiring fetches: the processor or the disk is too slow",
@@ -178,7 +179,9 @@ async fn answer_short_windows(sender: &mut PacedSender<'_>, has_waited: bool) {
         let slice;
         (slice, unanswered) =
             unanswered.split_at(unanswered.iter().take(MAX_SLICE_LENGTH).take_while(fits_slice).count().max(1));
+        polls.record_overload(round, unanswered.iter().map(|id| id.client));
         if !answer_slice(sender, 0, slice).await {
+            polls.record_overload(round, slice.iter().map(|id| id.client));
             return;
         }
     }

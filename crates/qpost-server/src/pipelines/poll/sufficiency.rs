@@ -44,7 +44,7 @@ pub fn assess_readiness(
         match indices.get(&id) {
             // An honest leader's plan can defer these too.
             None if header.window.is_long() || !header.window.is_current(&scheme.levels, ledger_rows.end) => None,
-            None if plan.is_deferred(id) => None,
+            None if plan.is_deferred(&fetch) => None,
             None => Some(Readiness::Obstructed),
             Some(index) if selectors.unreceived_fetches.contains(index) => Some(Readiness::Obstructed),
             Some(_) if has_window(plan.get_rows()) => Some(Readiness::Ready),
