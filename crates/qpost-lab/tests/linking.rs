@@ -103,8 +103,11 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
     for control in [0, 1].map(|index| &report["controls"][index]) {
         assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("request")), "{control}");
     }
-    for (index, field) in [(0, "request.value.Fetch.upload"), (11, "has_second_part")] {
-        let control = &report["controls"][index];
-        assert!(control["request_difference"].as_str().is_some_and(|text| text.contains(field)), "{control}");
+    // Whatever the coin is, the runs first differ in exactly this field of a request, and the coalition sees that field differ.
+    for (index, field) in [(0, "envelopes"), (2, "envelopes"), (11, "has_second_part")] {
+        let (control, path) = (&report["controls"][index], format!("request.value.Fetch.upload.{field}:"));
+        for key in ["cause", "request_difference"] {
+            assert!(control[key].as_str().is_some_and(|text| text.contains(&path)), "{key} of {control}");
+        }
     }
 }

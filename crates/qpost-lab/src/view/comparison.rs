@@ -49,6 +49,8 @@ pub(super) struct Comparison {
     pub difference_count: usize,
     /// The first differences.
     pub differences: Vec<String>,
+    /// The value of `entry_count` at the first difference.
+    pub first_difference_entry: Option<usize>,
     /// By field: the differing bytes of the first view, and of the other ones. A broadcast counts once. The first view
     /// counts once per other view, which only lowers the distance that [`find_bias`] accepts for it.
     histograms: BTreeMap<String, [Histogram; 2]>,
@@ -123,6 +125,7 @@ impl Comparison {
 
     pub fn add_difference(&mut self, description: impl std::fmt::Display) {
         self.difference_count += 1;
+        self.first_difference_entry.get_or_insert(self.entry_count);
         if self.differences.len() < MAX_LISTED_DIFFERENCES {
             self.differences.push(format!("{:.400}", description.to_string()));
         }

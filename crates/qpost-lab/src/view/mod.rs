@@ -15,7 +15,7 @@ use qpost_client::lab::Weakness as ClientWeakness;
 use serde::Serialize;
 
 use self::comparison::{Comparison, Entry};
-use self::recorder::record_view;
+use self::recorder::{HIDDEN_REQUEST_FIELD, REQUEST_FIELD, record_view};
 use self::scenario::{Mail, Scenario};
 use crate::node::instrumentation::Weakness;
 use crate::simulate::spawn_simulation_thread;
@@ -73,6 +73,8 @@ pub struct ControlResult {
     pub difference: Option<String>,
     /// The first among the clients' requests to the coalition.
     pub request_difference: Option<String>,
+    /// The first among their requests to any server, unless the views differ before it. It does not depend on the committees.
+    pub cause: Option<String>,
 }
 
 /// The outcome of [`run_view_test`].
@@ -97,13 +99,29 @@ pub struct ViewReport {
 /// The messages and the texts to groups that the clients of one run have read.
 type ReadCounts = (usize, usize);
 
+/// The requests of one run to all servers, each with the number of the view's entries that precede it.
+type Requests = Vec<(usize, Entry)>;
+
+/// Compares the entries of `requests` that satisfy `is_included`.
+fn compare_requests(requests: &[Requests], is_included: fn(&Entry) -> bool) -> Comparison {
+    let entries = requests.iter().map(|run| run.iter().map(|(_, entry)| entry.clone()).filter(is_included));
+    Comparison::from_views(entries.collect())
+}
+
+/// Returns the first difference among `requests`, unless the views of `comparison` differ before it.
+fn find_cause(comparison: &Comparison, requests: &[Requests]) -> Option<String> {
+    let Comparison { differences, first_difference_entry, .. } = compare_requests(requests, |_| true);
+    let &(preceding_count, _) = requests[0].get(first_difference_entry? - 1)?;
+    differences.into_iter().next().filter(|_| Some(preceding_count) < comparison.first_difference_entry)
+}
+
 /// Runs `scenario` with each of `mails` side by side, and compares the first view with the others. With a `weakness`, it also
-/// returns the first difference among their requests.
+/// returns their requests.
 fn compare_runs(
     scenario: &Scenario,
     mails: &[Mail],
     weakness: Option<Weakness>,
-) -> Result<(Comparison, Option<String>, Vec<ReadCounts>)> {
+) -> Result<(Comparison, Vec<Requests>, Vec<ReadCounts>)> {
     std::thread::scope(|scope| {
         let start_run = |&mail| {
             let (sender, receiver) = sync_channel(ENTRY_QUEUE_LENGTH);
@@ -112,11 +130,17 @@ fn compare_runs(
         let (threads, receivers): (Vec<_>, Vec<_>) = mails.iter().map(start_run).unzip();
         let mut requests = vec![Vec::new(); mails.len()];
         let views = receivers.into_iter().zip(&mut requests).map(|(receiver, requests)| {
-            let is_kept = move |entry: &&Entry| weakness.is_some() && entry.field == "request";
-            receiver.into_iter().inspect(move |entry| requests.extend(Some(entry).filter(is_kept).cloned()))
+            let mut visible_count = 0;
+            receiver.into_iter().filter(move |entry| {
+                let is_visible = entry.field != HIDDEN_REQUEST_FIELD;
+                if weakness.is_some() && (!is_visible || entry.field == REQUEST_FIELD) {
+                    requests.push((visible_count, entry.clone()));
+                }
+                visible_count += usize::from(is_visible);
+                is_visible
+            })
         });
         let mut comparison = Comparison::from_views(views.collect());
-        let request_comparison = Comparison::from_views(requests.into_iter().map(Vec::into_iter).collect());
         let mut read_counts = Vec::new();
         for (thread, mail) in threads.into_iter().zip(mails) {
             let result = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -126,7 +150,7 @@ fn compare_runs(
             comparison.difference_count += summary.faults.len();
             comparison.differences.splice(..0, summary.faults);
         }
-        Ok((comparison, request_comparison.differences.into_iter().next(), read_counts))
+        Ok((comparison, requests, read_counts))
     })
 }
 
@@ -136,14 +160,17 @@ pub fn run_view_test(&ViewOptions { servers, clients, rounds, seed, healthy }: &
     let control_scenario = &Scenario::generate_events(CONTROL_SIZES, seed, false, true)?;
     std::thread::scope(|scope| {
         let run_control = move |weakness: Weakness| {
-            let (comparison, request_difference, _) =
-                compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;
+            let (comparison, requests, _) = compare_runs(control_scenario, &[Mail::None, Mail::Heavy], Some(weakness))?;
+            let visible_requests = compare_requests(&requests, |entry| entry.field == REQUEST_FIELD);
+            let (request_difference, cause) =
+                (visible_requests.differences.into_iter().next(), find_cause(&comparison, &requests));
             let difference = comparison.differences.into_iter().next();
             Ok(ControlResult {
                 name: weakness.get_name(),
                 is_detected: difference.is_some(),
                 difference,
                 request_difference,
+                cause,
             })
         };
         let threads = CONTROLS.map(|weakness| scope.spawn(move || run_control(weakness)));

@@ -33,9 +33,15 @@ use crate::node::published::RowDecoder;
 use crate::record::Observation;
 use crate::simulate::{create_server_log_dispatch, simulate_instrumented_workload};
 
+/// The field of a request to the coalition.
+pub(super) const REQUEST_FIELD: &str = "request";
+/// The field of a request to an honest server, which is no part of the view. Only a control has such entries.
+pub(super) const HIDDEN_REQUEST_FIELD: &str = "hidden request";
+
 /// The state that the recorders of one run share.
 struct Run {
     coalition_servers: BTreeSet<usize>,
+    is_control: bool,
     /// `None` once the run has ended.
     entries: Mutex<Option<SyncSender<Entry>>>,
     rows: Mutex<RowDecoder>,
@@ -137,7 +143,10 @@ impl Observer for Recorder {
     }
 
     fn observe_request(&self, client: ClientId, request: &Request) {
-        self.add_value("request", || json!([client, request]));
+        self.add_value(REQUEST_FIELD, || json!([client, request]));
+        if self.run.is_control && !self.run.coalition_servers.contains(&self.server) {
+            self.run.add_entry(HIDDEN_REQUEST_FIELD, json!({"value": [client, request]}), Vec::new());
+        }
     }
 
     fn observe_response(&self, client: ClientId, response: &Response) {
@@ -198,6 +207,7 @@ pub(super) fn record_view(
 ) -> Result<RunSummary> {
     let run = Arc::new(Run {
         coalition_servers: scenario.coalition_servers.clone(),
+        is_control: weakness.is_some(),
         entries: Mutex::new(Some(entries)),
         rows: Mutex::default(),
         shuffles: Mutex::default(),
