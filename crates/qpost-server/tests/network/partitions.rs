@@ -63,15 +63,19 @@ fn set_partitions(cluster: &Cluster, has_partitions: bool) -> Arc<Mutex<Traffic>
     traffic
 }
 
-/// Returns a network in the middle of a round, whose servers hold all partitions.
-fn start_partitioned_network() -> Cluster {
+/// Returns a network in the middle of a round, whose servers hold all partitions. Also returns the longest message of the results
+/// in an earlier round without partitions.
+fn start_partitioned_network() -> (Cluster, usize) {
     let mut cluster =
         Cluster::start_network(1, 10, ParameterChanges { client_capacity: Some(4), ..Default::default() });
     cluster.simulation.run_for(ROUND / 2).unwrap();
+    let traffic = set_partitions(&cluster, false);
+    cluster.run_rounds(1);
+    let total_bytes = traffic.lock().max_result_bytes;
     set_partitions(&cluster, true);
     cluster.run_rounds(CYCLE_ROUNDS);
     assert_eq!(count_partition_files(&cluster), [usize::from(PARTITION_COUNT); 10]);
-    cluster
+    (cluster, total_bytes)
 }
 
 fn count_partition_files(cluster: &Cluster) -> [usize; 10] {
@@ -100,11 +104,10 @@ fn mail_is_read_once_across_the_start_and_the_end_of_partitions_and_a_crash_of_a
 
 #[test]
 fn returning_servers_send_no_stale_share_and_get_one_partition_per_commit() {
-    let mut cluster = start_partitioned_network();
+    let (mut cluster, total_bytes) = start_partitioned_network();
     let traffic = set_partitions(&cluster, true);
     cluster.crash_servers(0..2);
     cluster.run_rounds(4);
-    let total_bytes = std::mem::take(&mut traffic.lock().max_result_bytes);
     (0..2).for_each(|server| cluster.restart_server(server));
     cluster.send_text(0, 1);
     cluster.run_rounds(1);
@@ -119,7 +122,7 @@ fn returning_servers_send_no_stale_share_and_get_one_partition_per_commit() {
 
 #[test]
 fn loss_of_all_partitions_fails_no_attempt_and_they_restart_from_zero() {
-    let mut cluster = start_partitioned_network();
+    let (mut cluster, _) = start_partitioned_network();
     for server in 0..10 {
         let disk = cluster.simulation.get_disk(cluster.servers[server].host);
         cluster.list_files(server, DIRECTORY).iter().for_each(|name| disk.remove_file(name).unwrap());
