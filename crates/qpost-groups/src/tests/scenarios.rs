@@ -238,6 +238,20 @@ fn slots_take_16_bytes_each_and_open_only_for_their_reader_group_writer_and_text
     assert!(others.into_iter().all(|other| open_text(other, 6).is_none()));
 }
 
+/// The organizer has lowered the retention, so a removal can have expired unread although the key runs on.
+#[test]
+fn lease_ends_once_the_rows_after_the_latest_sync_can_have_expired() {
+    let mut world = World::start_group(1, &[1]);
+    let round = world.round + 100;
+    let position = Position { lineage: 0, row_count: round, line_count: round, round };
+    for (first_row, expected) in [(0, None), (round - 50, Some(Obstacle::NoLease))] {
+        let reading = Reading { position, first_row, period_rounds: 50, present_round: round, ..Reading::default() };
+        let group = world.groups.get_mut(&ClientId(1)).unwrap();
+        group.handle_reading(&reading, &get_link_secret(ClientId(1)), &mut world.rng);
+        assert_eq!(group.find_obstacle(), expected);
+    }
+}
+
 #[test]
 fn leaving_erases_every_key_and_a_closing_none() {
     let mut world = World::start_group(1, &[1]);
