@@ -20,11 +20,13 @@ It assumed that a cell is unconfirmed only for a round or two, and that "previou
 
 **Remainder.** A client that is disconnected without a pause, and reconnects within two rounds of a change of turn, still sends one duplicate.
 
-## W1073: a saved message is resent to a restored recipient (open)
+## W1073: a saved message is resent to a restored recipient (a fault of the checker, fixed)
 
 `simulate --seeds 3201554` on release 0.5.0 breaks `exactly_once`. Its recipient is restored in round 11. In round 15 the sender queues both of its unconfirmed messages to that
 recipient again, one of which is saved and not yet delivered. That is what a session request does, and the restored client may need it. The checker exempts pairs with a restored
-client from its rule for delivered messages, but not from that for saved ones. So the checker is probably wrong. It is unchanged, because that needs a second reader.
+client from its rule for delivered messages, but not from that for saved ones. Another model replayed the workload with and without that restore, and only the run with it resent either message.
+
+**Fix.** Each earlier restore of the recipient excuses one resend of a saved message (`earlier_restore_of_the_recipient_excuses_one_resend_of_a_saved_message`).
 
 ## W1074: a deleted text is reported as missing (open)
 

@@ -31,17 +31,25 @@ pub(super) fn check_resends(history: &History, conversations: &Conversations, ve
     }
 }
 
-/// Reports each resend between `saved` and `delivered`, unless a fault or an absence of the sender lies in between.
+/// Reports each resend between `saved` and `delivered`, unless a fault or an absence of the sender lies in between. Each
+/// earlier restore of the recipient excuses one resend of each message, because its session request causes that.
 pub(super) fn check_saved_resends(history: &History, health: &Health, presence: &Presence, verdict: &mut Verdict) {
-    let (mut senders, mut saved_rounds) = (BTreeMap::new(), BTreeMap::new());
+    let count_restores = |client, round| {
+        let events = history.iter_events().filter(|event| event.round <= round);
+        events.filter(|event| event.action == Action::ClientRestore { client }).count()
+    };
+    let (mut pairs, mut saved_rounds, mut resend_counts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     for entry in &history.entries {
         match *entry {
-            Entry::Queued { id, from, .. } => _ = senders.insert(id, from),
+            Entry::Queued { id, from, to, .. } => _ = pairs.insert(id, (from, to)),
             Entry::Saved { round, id } => _ = saved_rounds.insert(id, round),
-            Entry::Delivered { id, .. } => _ = senders.remove(&id),
+            Entry::Delivered { id, .. } => _ = pairs.remove(&id),
             Entry::Resend { round, id } => {
-                let Some((&sender, saved_round)) = senders.get(&id).zip(saved_rounds.remove(&id)) else { continue };
-                if saved_round < round && (saved_round..=round).all(|round| health.can_fetch(presence, sender, round)) {
+                let Some((&(from, to), saved_round)) = pairs.get(&id).zip(saved_rounds.remove(&id)) else { continue };
+                if saved_round < round
+                    && (saved_round..=round).all(|round| health.can_fetch(presence, from, round))
+                    && *resend_counts.entry(id).and_modify(|count| *count += 1).or_insert(1) > count_restores(to, round)
+                {
                     verdict.add_violation(
                         Promise::ExactlyOnce,
                         format!("in round {round}, saved message {id} was resent"),

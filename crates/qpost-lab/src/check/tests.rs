@@ -588,14 +588,25 @@ fn resend_of_a_saved_message_needs_a_fault() {
 }
 
 #[test]
-#[should_panic(expected = "W1073")]
-fn checker_accepts_the_resend_of_a_saved_message_to_a_restored_recipient() {
-    let mut history = build_late_history(4);
-    history.entries.insert(2, Entry::Resend { round: 3, id: 0 });
-    add_events(&mut history, 0.1, [Action::ClientBackup { client: 1 }]);
-    add_events(&mut history, 0.2, [Action::ClientRestore { client: 1 }]);
-    add_events(&mut history, 0.3, [Action::ClientOnline { client: 1 }]);
-    assert!(!list_broken_promises(&history).contains(&Promise::ExactlyOnce), "W1073");
+fn earlier_restore_of_the_recipient_excuses_one_resend_of_a_saved_message() {
+    for (client, restore_time, is_repeated, is_violation) in
+        [(1, 0.2, false, false), (1, 0.2, true, true), (1, 4.2, false, true), (0, 0.2, false, true)]
+    {
+        let mut history = build_late_history(4);
+        let mut entries = vec![Entry::Resend { round: 3, id: 0 }];
+        if is_repeated {
+            entries.extend([Entry::Saved { round: 3, id: 0 }, Entry::Resend { round: 4, id: 0 }]);
+        }
+        history.entries.splice(2..2, entries);
+        add_events(&mut history, 0.1, [Action::ClientBackup { client }]);
+        add_events(&mut history, restore_time, [Action::ClientRestore { client }]);
+        add_events(&mut history, restore_time + 0.1, [Action::ClientOnline { client }]);
+        assert_eq!(
+            list_broken_promises(&history).contains(&Promise::ExactlyOnce),
+            is_violation,
+            "client is {client}, restore_time is {restore_time}, is_repeated is {is_repeated}"
+        );
+    }
 }
 
 #[test]
