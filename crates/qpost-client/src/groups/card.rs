@@ -14,7 +14,7 @@ use crate::erasure::describe_seconds;
 use crate::error::Result;
 use crate::store::Records;
 
-/// The newest lines, which a member that is up to date may not have read yet.
+/// The newest lines, which a member that has stayed online may not have read yet.
 const MAX_CURRENT_LINES: u64 = 36;
 
 /// A group, or the announcements.
@@ -177,7 +177,10 @@ impl GroupSummary {
             pending_client_count: group.count_pending_notices()[1],
             is_removal_pending: group.is_removal_pending(),
             is_catching_up: (group.membership == Membership::Left && group.is_reading())
-                || records.find_group_scan(id)?.is_some_and(|scan| scan.has_unread_lines(MAX_CURRENT_LINES)),
+                || (group.is_reading() && !group.is_owned() && group.has_unpolled_key())
+                || (records.find_group_scan(id)?).is_some_and(|scan| {
+                    scan.has_unread_lines(MAX_CURRENT_LINES) || scan.has_unread_line_before_return()
+                }),
             withheld_message_count: records.list_withheld_counts(id)?.into_iter().map(|(_, count)| count).sum(),
             loss_unix_millis: records.find_group_loss_time(id)?,
         })

@@ -123,6 +123,9 @@ pub struct GroupScan {
     /// The line after the latest absence. The caller stores it.
     #[serde(skip)]
     pub catch_up_end_line: u64,
+    /// The line count at which the client last came online, or began to read the group. It affects no poll. The caller stores it.
+    #[serde(skip)]
+    pub return_line: u64,
 }
 
 /// Replaces the segments that overlap `lines` with their parts outside of it, and returns the overlaps.
@@ -264,6 +267,7 @@ impl GroupScan {
         let end_line = self.get_end_line().unwrap_or(0);
         (self.first_line, self.alert_end_line) = (self.first_line.min(end_line), self.alert_end_line.min(end_line));
         self.catch_up_end_line = self.catch_up_end_line.min(end_line);
+        self.return_line = self.return_line.min(end_line);
         self.segments.values_mut().for_each(|segments| _ = extract_lines(segments, &(end_line..u64::MAX), |_| true));
         self.found_cells.retain(|key, _| key.position.row < row_count);
     }
@@ -286,6 +290,12 @@ impl GroupScan {
             lines.start < self.catch_up_end_line
                 || (matches!(state, SegmentState::Unread | SegmentState::Lost) && lines.start < end_line)
         })
+    }
+
+    /// Returns whether a line before [`Self::return_line`] has had no reading, however recent it is.
+    pub fn has_unread_line_before_return(&self) -> bool {
+        let mut segments = self.segments.values().flatten();
+        segments.any(|Segment { lines, state }| *state == SegmentState::Unread && lines.start < self.return_line)
     }
 
     /// Returns whether `key` is a cell of this group, which is not the announcements.

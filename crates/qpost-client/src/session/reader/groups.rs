@@ -108,6 +108,7 @@ impl Reader {
         if changes.is_none() && self.latest_reading.is_some_and(is_repeated) {
             return Ok(());
         }
+        let has_returned = self.latest_reading.is_none_or(|old| old.round + REPLY_ROUNDS < latest.round);
         self.latest_reading = Some(latest);
         records.bound_reinstatement_row(latest.row_count)?;
         let (own_id, TableExtent { first_line, line_count, .. }) = (self.secret.get_id(), latest.table);
@@ -192,8 +193,12 @@ impl Reader {
                 expired_ids.extend(is_expired.then_some(id));
                 return Ok(());
             }
+            let is_new = scan.is_none();
             let mut scan = scan.unwrap_or_default();
             changes.inspect(|changes| scan.truncate_rows(changes.first_replaced_row));
+            if has_returned || is_new {
+                scan.return_line = line_count;
+            }
             // The expiry of an own line loses nothing.
             scan.remove_lines(own_id, if group.is_searching_own_cells() { first_line } else { u64::MAX });
             let has_expiry = scan.record_extent((rows.clone(), first_line..line_count), &writers, &self.backlog);

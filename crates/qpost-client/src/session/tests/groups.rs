@@ -10,7 +10,7 @@ use super::restarts::restart_network;
 use super::servers::{sign_online_revocation, sign_reinstatement};
 use super::*;
 use crate::testing::{get_network, get_organizer_key};
-use crate::{GroupSummary, MemberChanges, Membership, Passphrase, restore_backup};
+use crate::{GroupSummary, MemberChanges, Membership, Passphrase, ReadingProgress, restore_backup};
 
 fn format_names(ids: &[usize]) -> Vec<String> {
     ids.iter().map(|id| format!("client{id}")).collect()
@@ -145,6 +145,36 @@ fn deliver_texts_to_stopped_owner() -> (Network, Vec<u8>) {
     network.simulation.restart_host(network.clients[0].host);
     network.run_rounds(0.01);
     (network, backup.to_vec())
+}
+
+#[test]
+fn reading_is_complete_only_after_the_group_texts_from_before_a_return_or_an_acceptance() {
+    for event in ["return", "return after a new key", "acceptance"] {
+        let mut network = Network::new(3);
+        let changes = MemberChanges { add: format_names(&[1]), ..Default::default() };
+        network.call_client(0, async |client| client.create_group("desk", changes).await).unwrap();
+        network.run_rounds(10.0);
+        if event != "acceptance" {
+            network.accept_group(1);
+            network.run_rounds(6.0);
+            network.simulation.crash_host(network.clients[1].host);
+        }
+        if event == "return after a new key" {
+            network.change_members(0, &[2], &[]);
+        }
+        network.queue_group_text(0, "waiting text");
+        network.run_rounds(8.0);
+        assert_eq!(network.list_states(0), [MessageState::Delivered], "event is {event}");
+        match event {
+            "acceptance" => network.accept_group(1),
+            _ => network.simulation.restart_host(network.clients[1].host),
+        }
+        let is_complete = (0..200).any(|_| {
+            network.run_rounds(0.1);
+            network.get_status(1).reading == ReadingProgress::Complete
+        });
+        assert_eq!((is_complete, network.list_texts(1)), (true, vec!["waiting text".into()]), "event is {event}");
+    }
 }
 
 #[test]

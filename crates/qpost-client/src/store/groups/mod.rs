@@ -34,6 +34,8 @@ const HELD_GROUPS: Table<()> = Table::with_version(191, 1);
 const SCANS: Table<(ClientId, GroupScan)> = Table::with_version(192, 1);
 /// By the same: [`GroupScan::catch_up_end_line`].
 const CATCH_UP_END_LINES: Table<u64> = Table::with_version(203, 1);
+/// By the same: [`GroupScan::return_line`].
+const RETURN_LINES: Table<u64> = Table::with_version(239, 1);
 /// By group: the time at which some of its lines or cells were last found to be lost unread.
 const LOSS_TIMES: Table<u64> = Table::with_version(193, 1);
 /// By group: the time since which [`Group::has_expired_last_key`] has held, until the user dismisses that notice.
@@ -84,6 +86,7 @@ impl<Raw: Readable> Records<Raw> {
         let mut scans = self.list_values(SCANS, keys, usize::MAX)?;
         for (id, scan) in &mut scans {
             scan.catch_up_end_line = self.get(CATCH_UP_END_LINES, get_group_key(*id))?.unwrap_or(0);
+            scan.return_line = self.get(RETURN_LINES, get_group_key(*id))?.unwrap_or(0);
         }
         Ok(scans)
     }
@@ -238,9 +241,11 @@ impl Transaction<'_> {
     pub fn store_group_scan(&mut self, id: ClientId, scan: Option<&GroupScan>) -> Result<()> {
         let Some(scan) = scan else {
             self.remove(CATCH_UP_END_LINES, get_group_key(id))?;
+            self.remove(RETURN_LINES, get_group_key(id))?;
             return self.remove(SCANS, get_group_key(id));
         };
         self.insert(CATCH_UP_END_LINES, get_group_key(id), &scan.catch_up_end_line)?;
+        self.insert(RETURN_LINES, get_group_key(id), &scan.return_line)?;
         self.insert(Table::with_version(SCANS.0, 1), get_group_key(id), &(id, scan))
     }
 
