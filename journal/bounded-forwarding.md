@@ -17,7 +17,7 @@ refused that the rest cannot save the submission. In a stall of 25 simulated ser
 
 **Graded pieces go only to holders that ask.** Members still send the plain pieces of older submissions unasked, so refutations, reports of undeliverable submissions and the erasure of keys are unchanged. A holder asks
 for the graded ones of an omitted submission if it has no verified share, and if either fewer than 7 members list it, or its plain pieces have failed. It decides that after the commit, when the late batches have arrived, and again
-after the early forwarding. It does not ask without a quorum of batches, because its own link may then be the cause. The members' next batches answer. The batch for one omitted submission of grade 2 falls from 243 to 130 bytes.
+after the early forwarding. It does not ask with fewer batches than a quorum has honest servers, because its own link may then be the cause. The members' next batches answer. The batch for one omitted submission of grade 2 falls from 243 to 130 bytes.
 
 | other option | why not |
 |---|---|
@@ -35,6 +35,13 @@ These are single simulations of 60 servers and 240 clients on 4 and 1 Mbit/s, wi
 | 30% | 1,288, 2,994 | 875, 1,032 | 352, 548 | 295, 325 | 0 and 1 |
 
 **This alone does not end the collapse.** At 30%, no client had new mail delivered in either run. Any change reorders such a run's failures, so one seed says nothing about the commit times.
+
+## Faults of the first version
+
+A review found two ways in which no holder ever asked, so that a submission with fewer than 7 honest members was lost. Neither was released.
+
+- The request needed the batches of a whole quorum. With 30% down, 17 servers that send none would have prevented it.
+- It followed only a commit of the attempt's own round, but a commit can end at an earlier one.
 
 ## Price
 

@@ -26,6 +26,8 @@ use crate::transport::{Topic, get_batch_budget};
 
 /// The requests for pieces that a member answers per key holder and round: an early one, and one for each attempt.
 const MAX_PIECE_REQUESTS: usize = 5;
+/// The same for graded pieces. A key holder repeats an unanswered request after each commit.
+const MAX_GRADE_REQUESTS: usize = 32;
 
 /// One member's message to one key holder.
 #[derive(Default, Serialize, Deserialize)]
@@ -277,10 +279,13 @@ pub fn answer_piece_request(entry: &Entry, holder: ServerId, message: &[u8]) {
     match decode(message) {
         Ok(PieceRequest::Plain(round, requested)) => send_plain_pieces(entry, holder, round, &requested),
         Ok(PieceRequest::Graded(requested)) => {
-            let mut sent = entry.sent_batches.lock();
-            for (id, saved) in entry.store.list_shares() {
-                if requested.contains(id) && saved.share.get_grade() > 1 && sent.grade_requests.add_request(id, holder)
-                {
+            if !entry.grade_request_quota.use_resource(entry.context.get_round(), holder, 1, MAX_GRADE_REQUESTS) {
+                return;
+            }
+            let (shares, mut sent) = (entry.store.list_shares(), entry.sent_batches.lock());
+            for (id, saved) in shares {
+                let is_graded = saved.share.get_grade() > 1;
+                if is_graded && requested.contains(id) && sent.grade_requests.add_request(id, holder) {
                     sent.receivers.remove(holder);
                 }
             }

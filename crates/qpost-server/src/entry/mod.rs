@@ -54,6 +54,7 @@ pub struct Entry {
     verified_shares: verified::VerifiedShares,
     sent_batches: Mutex<SentBatches>,
     piece_request_quota: RoundQuota<ServerId>,
+    grade_request_quota: RoundQuota<ServerId>,
     undeliverable: UndeliverableReporters,
     last_submit_round: Mutex<Option<Round>>,
 }
@@ -75,6 +76,7 @@ impl Entry {
             forwarded_pieces: Default::default(),
             requested_pieces: Default::default(),
             piece_request_quota: Default::default(),
+            grade_request_quota: Default::default(),
             undeliverable: Default::default(),
             last_submit_round: Default::default(),
         })

@@ -44,10 +44,10 @@ impl ReconstructedShares {
         self.held.entry(epoch).or_default().insert(id, share);
     }
 
-    /// Requests the graded pieces that this server needs. Without a quorum of the batches of `round`, its own link may be
-    /// the reason for missing pieces, and further ones would only add to its queue.
+    /// Requests the graded pieces that this server needs. Without as many batches of `round` as a quorum has honest
+    /// servers, its own link may be the reason for missing pieces, and further ones would only add to its queue.
     pub(super) fn request_unopened(&self, entry: &Entry, state: &LedgerState, round: Round) {
-        if entry.forwarded_pieces.count_senders(round) >= state.get_round_quorum() {
+        if entry.forwarded_pieces.count_senders(round) + state.threshold >= state.get_round_quorum() {
             request_graded_pieces(entry, &self.unopened);
         }
     }
@@ -311,11 +311,11 @@ pub async fn reconstruct_forwarded_pieces(entry: &Entry, view: &LedgerView, roun
     reconstructed
 }
 
-/// Opens the batches of `round` again once it has committed, since more have arrived meanwhile. Requests graded pieces of the
+/// Opens the batches of `round` again once `stage` has committed, since more have arrived meanwhile. Requests graded pieces of the
 /// submissions that the commit has omitted, and that this server still lacks.
-pub fn reconstruct_omitted_submissions(entry: &Entry, round: Round) {
+pub fn reconstruct_omitted_submissions(entry: &Entry, stage: u64, round: Round) {
     let view = entry.context.get_view();
-    if view.state.get_last_sealed_round() == Some(round) {
+    if view.state.stage > stage {
         open_batches(entry, &view, round, &mut 0).0.request_unopened(entry, &view.state, round);
     }
 }

@@ -114,6 +114,18 @@ fn saved_cell_survives_nine_byzantine_members_that_drop_it() {
     assert!(!cluster.clients[1].1.lock().read_texts.is_empty(), "the saved message was not read");
 }
 
+/// The batches of the 30 others are fewer than a round quorum.
+#[test]
+fn saved_cell_survives_nine_byzantine_members_that_send_no_batch_while_six_other_servers_are_down() {
+    let mut cluster = Cluster::start_network(2, 45, ParameterChanges::default());
+    let members = save_single_submission(&mut cluster);
+    members[..9].iter().for_each(|&server| withhold_steps(&cluster, server..server + 1, &["forward"]));
+    let others = (0..45).filter(|server| !members.contains(server));
+    others.take(6).for_each(|server| cluster.crash_servers(server..server + 1));
+    cluster.start_client(1);
+    cluster.assert_all_read(8);
+}
+
 /// The five are a fifth and include the gateway. They drop the submission, the last four members lack it, and the six that
 /// have it restart before they forward it.
 #[test]

@@ -145,7 +145,7 @@ impl AttemptPipeline for Rounds {
         let result = run_until_commit(self, &attempt, view).await;
         drop(attempt);
         if view.state.sealed.is_none() {
-            reconstruct_omitted_submissions(&self.entry, round);
+            reconstruct_omitted_submissions(&self.entry, view.state.stage, round);
             report_undeliverable(&self.entry, view, round);
             restrict_epoch_keys(&self.entry, view, round).await?;
         }
