@@ -53,7 +53,7 @@ fn round_loop_cannot_import_the_mail() {
     for name in ["rounds", "lab-rounds"] {
         assert_eq!(
             remove_common_crates(lockfile.list_transitive_imports(name)),
-            ["keystore", "net", "runtime"],
+            ["environment", "keystore", "net", "runtime"],
             "{name}"
         );
     }
