@@ -98,7 +98,7 @@ pub struct Session<C> {
     pub(crate) min_receiver_count: usize,
     /// The fewest live participants with which the attempt can succeed.
     pub(crate) min_live_count: usize,
-    /// Whether the leader has given up the slices of a layer.
+    /// Whether a layer with slices has stalled, or had a nonzero syndrome. No later one has any.
     pub(crate) has_stalled_slices: bool,
     /// The servers that every server with this transcript knows to be Byzantine. They deal in no further layer.
     pub(crate) convicted: ServerSet,

@@ -108,10 +108,10 @@ pub(crate) async fn run_requests_for<C: Channel>(
         if checked.has_zero_syndromes {
             return Ok(plan.combine_dealings(checked));
         }
-        // The syndromes of all slices could exceed the frame limit.
-        if !plan.has_slices
-            && let Some(checked) = remove_wrong_dealers(session, &plan, checked).await?
-        {
+        if plan.has_slices {
+            // The syndromes of all slices could exceed the frame limit, so only layers without them locate the dealer.
+            session.has_stalled_slices = true;
+        } else if let Some(checked) = remove_wrong_dealers(session, &plan, checked).await? {
             return Ok(plan.combine_dealings(checked));
         }
     }

@@ -159,6 +159,7 @@ async fn syndromes_detect_wrong_values_in_every_single_slice() {
             fixture.shares.get_mut(&id).unwrap().get_plane_mut(plane % 2, plane)[0] += Fp::ONE;
         }
         assert!(fixture.run_layers().await.values().all(Result::is_ok), "plane {plane}");
+        assert_eq!(fixture.find_senders(STEPS[1]).len(), 23 + 2, "plane {plane}: the next layer has slices");
         let accused = &fixture.take_accusations()[&ServerId(39)];
         assert!(!accused.is_empty() && accused.is_subset(&collect_servers(1..5)), "plane {plane}: {accused:?}");
     }
