@@ -29,8 +29,9 @@ use crate::pipelines::prepare::{MAX_POOL_SIZE, select_preparations};
 /// What a server holds besides submissions.
 #[derive(Serialize, Deserialize)]
 struct ReportDetails {
-    preparations: Vec<PreparationId>,
     mailboxes: MailboxReport,
+    /// It is last, so that a report still parses if the lab corrupts its last element, and its sender goes on to deal.
+    preparations: Vec<PreparationId>,
 }
 
 /// The leader's choice besides the submissions.
