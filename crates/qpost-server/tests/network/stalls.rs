@@ -260,10 +260,10 @@ fn three_slow_receivers_of_10_end_no_shuffle_of_the_other_seven() {
 }
 
 #[test]
-#[should_panic(expected = "H800")]
 fn three_slow_receivers_of_10_cost_no_more_commits_than_their_crash() {
     let [crash_count, slow_count] =
         [None, Some(Duration::from_micros(24))].map(|per_byte| count_commits_beside_slow_receivers(1, per_byte));
+    println!("slow_count is {slow_count}, and crash_count is {crash_count}");
     assert!(crash_count >= 11, "crash_count is {crash_count}");
-    assert!(slow_count + 2 >= crash_count, "H800: slow_count is {slow_count}, and crash_count is {crash_count}");
+    assert!(slow_count + 2 >= crash_count, "slow_count is {slow_count}, and crash_count is {crash_count}");
 }
