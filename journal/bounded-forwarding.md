@@ -51,5 +51,5 @@ before anybody releases it or restricts its keys to those that plain shares need
 ## A test that pinned a race
 
 `completions_that_outlast_the_relay_timeout_save_in_their_round_without_a_spare_gateway` expected its second completion in the sixth round. With the changes of the transport it came in the fourth, and
-then in the fifth. The first guess was a batch of preparations on the limited links. One did run there, and the test now excludes it, but the result stayed. By calculation, shares of grade 3 need 0.51 s of
+then in the fifth. The first guess was a batch of preparations on the limited links. One does run there, but the result was the same without it. By calculation, shares of grade 3 need 0.51 s of
 those links, and the client counts acknowledgements after 0.5 s. The test now requires exactly one completion in its last three rounds, in any of them. Each round must still be saved through one gateway.

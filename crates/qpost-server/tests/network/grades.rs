@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use qpost_admin::ParameterChanges;
 use qpost_protocol::{ClientId, ServerId, SubmissionId};
@@ -22,20 +22,10 @@ struct RelayFilter {
 
 impl Observer for RelayFilter {
     fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
-        assert_ne!(step, "powers", "a preparation shares the limited links");
         if step == "relay" {
             self.message_count.fetch_add(1, Ordering::Relaxed);
             payload.retain(|_| !self.skipped.contains(&to.0.into()));
         }
-    }
-}
-
-/// Records that a batch of preparations has started.
-struct BatchDetector(Arc<AtomicBool>);
-
-impl Observer for BatchDetector {
-    fn intercept_payload(&self, _: ServerId, step: &str, _: &mut Vec<u8>) {
-        self.0.fetch_or(step == "powers", Ordering::Relaxed);
     }
 }
 
@@ -180,10 +170,6 @@ fn completions_that_outlast_the_relay_timeout_save_in_their_round_without_a_spar
 fn count_relayed_messages(bits_per_second: u64) -> Vec<usize> {
     let mut cluster = Cluster::start_network(2, SERVER_COUNT, ParameterChanges::default());
     cluster.stop_client(1);
-    // The six rounds follow a batch of preparations, which would share the limited links with the relayed shares.
-    let has_batch = Arc::new(AtomicBool::new(false));
-    *cluster.servers[0].interceptor.lock() = Some(Box::new(BatchDetector(has_batch.clone())));
-    cluster.simulation.run_until(10 * ROUND, || has_batch.load(Ordering::Relaxed)).unwrap();
     let is_member = |&server: &usize| cluster.servers[server].log.lock().submitters.contains(ClientId(0));
     let mut members = Vec::from_iter((0..SERVER_COUNT).filter(is_member));
     let (host, client) = (cluster.clients[0].0, cluster.clients[0].1.lock().handle.clone().unwrap());
