@@ -14,12 +14,23 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [Rounds that wait only for quorums](layers.md)
 - [The server's layout](server-layout.md)
 - [The client's crates](client-crates.md)
+- [The client in a browser](browser.md)
+- [The redesign of groups](groups-redesign.md)
 - [The consensus library](consensus-library.md)
 - [Simulation](simulation.md)
 
 ## Cost and scale
 
 - [Where the time goes](where-time-goes.md)
+- [The reference network with slack, slices and a budget](reference-outage.md)
+- [The time table](time-table.md)
+- [Attempts in an outage](attempts-in-an-outage.md)
+- [Control frames](control-frames.md)
+- [The loss of a last segment](tail-loss.md)
+- [Usable preparations](usable-preparations.md)
+- [One budget for the polls](poll-budget.md)
+- [Auxiliary partitions](auxiliary-partitions.md)
+- [Mailboxes only for admitted clients: withdrawn](admitted-mailboxes.md)
 - [Roofline of a round](roofline.md)
 - [Runs on separate machines after the cost changes](large-runs.md)
 - [The cost of a round against 0.3.0](cost-against-0.3.0.md)
@@ -156,6 +167,9 @@ and [docs/](../docs) describes today's product. Many files end with the detailed
 - [Scenarios for the faults that the random ones missed](random-scenarios.md)
 - [Coverage-guided fuzzing](fuzzing.md)
 - [Reviews of the invariants](invariant-review.md)
+- [A review of the attempts, the transport and the budget](review-of-attempts-and-budget.md)
+- [A review of the partitions and the bounded forwarding](review-of-partitions-and-forwarding.md)
+- [A review of the groups' fixes and the bridge](review-of-groups-and-bridge.md)
 - [What failures and attackers can still delay or reveal](delays.md)
 - [The code against its libraries](library-review.md)
 - [Suspected bugs that nobody has confirmed](open-leads.md)
