@@ -57,6 +57,9 @@ In each round, 4 other servers paused from the start of the shuffle until its co
 
 Partitions were reshared in 14 of those commits, because 7% of the servers missed every result. None of this was measured with 500 servers.
 
+`qpost-lab model-reading --servers 1000 --clients 50000 --away-rounds 4320 --trials 3 --seed 1` gives the same figures as 0.5.0 for 700, 3,200 and 3,400 cells of strangers: none
+expires, and the last is read after a median of 142, 728 and 962 rounds. That model omits no commit and loses no partition.
+
 ## Why it is safe
 
 1. **The total** is computed, tested, tagged and stored as in a network without partitions. A reshared partition has syndromes in both transpositions, so the test of the

@@ -31,7 +31,9 @@ fn describe_effect(GroupCard { summary, members }: &GroupCard, contact: ClientId
         Some(_) if summary.is_owner => {
             "They are removed from your group, and the other members are told. Unblocking does not add them again."
         }
-        Some(owner) if owner == contact => "They own this group, so you cannot write there during the block.",
+        Some(owner) if owner == contact => {
+            "They own this group, so you cannot write there during the block. You do not see what they write there, nor what anybody writes after its next change of keys."
+        }
         Some(_) => "They still get what you write in this group. You do not see what they write there.",
     })
 }

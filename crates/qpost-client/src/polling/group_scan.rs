@@ -277,10 +277,11 @@ impl GroupScan {
         self.has_unread_lines(MAX_RECENT_AGE) || self.found_cells.values().any(|cell| !cell.is_finished)
     }
 
-    /// Returns whether a line lacks two equal readings, or `backlog` has a cell that an entry has named.
+    /// Returns whether a line lacks two equal readings, or `backlog` has a cell that an entry has named. A blocked writer's
+    /// cell does not count, since no poll reads it.
     pub fn has_pending_text(&self, backlog: &Backlog) -> bool {
         self.segments.values().any(|segments| !segments.is_empty())
-            || self.found_cells.keys().any(|&key| backlog.is_pending(key))
+            || self.found_cells.keys().any(|&key| backlog.is_pending(key) && !backlog.cells.is_blocked(key.sender))
     }
 
     /// Returns whether some lines have had no reading, apart from the newest `line_count`, or those of an absence lack their second.

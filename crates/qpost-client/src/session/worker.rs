@@ -235,10 +235,11 @@ impl Worker {
         Ok(None)
     }
 
-    /// Returns the fetch whose mailbox reply `job` applies to the backlog.
+    /// Returns the fetch whose mailbox reply `job` applies to the backlog. A partition alone does not check a mailbox.
     pub(super) fn find_checked_fetch(&self, job: &Job) -> Option<Arc<Fetch>> {
-        let Job::OpenMailbox { fetch, sums: Some(_), .. } = job else { return None };
-        (!self.reader.is_view_superseded(&fetch.view)).then(|| fetch.clone())
+        let Job::OpenMailbox { fetch, format, sums: Some(_) } = job else { return None };
+        let is_total = format.sum_set.find_partition().is_none();
+        (is_total && !self.reader.is_view_superseded(&fetch.view)).then(|| fetch.clone())
     }
 
     /// Loads the stored state, and requeues each submitted part that is not saved. A dummy may have replaced it before

@@ -4,7 +4,7 @@ use qpost_field::{Fp, add_scaled};
 use qpost_protocol::confirmation::Confirmation;
 use qpost_protocol::epoch::Epoch;
 use qpost_protocol::keys::LinkKey;
-use qpost_protocol::mailbox::SumSet;
+use qpost_protocol::mailbox::{PartitionId, SumSet};
 use qpost_protocol::parameters::{BODY_ELEMENTS, COLUMN_COUNT};
 use qpost_protocol::poll::{FetchContext, FetchShare, FetchUpload};
 use qpost_protocol::reply::{
@@ -75,7 +75,10 @@ impl<'a> OpenedFetch<'a> {
 
     pub fn build_mailbox_reply(&self, sums: &[Fp], servers: &Servers, confirmation: Confirmation) -> MailboxReply {
         let (commit_round, degree) = (self.context.id.round, self.epoch.threshold);
-        let sum_set = if self.context.header.has_all_sums { SumSet::All } else { SumSet::Short };
+        let sum_set = match self.fault {
+            Some(Fault::OnlyPartitions) => SumSet::Partition(PartitionId { index: 0, first_stage: 0 }),
+            _ => SumSet::All.choose_reply_set(self.context.header.has_all_sums),
+        };
         let (line_count, first_mailbox_line) = (servers.rows.len() as u64, servers.mailbox_first_row);
         let format = MailboxFormat {
             version: servers.rows.len() as u64,

@@ -198,6 +198,37 @@ fn owner_reads_the_delivered_texts_after_its_closing_and_then_erases_the_keys() 
 }
 
 #[test]
+fn unread_texts_of_a_blocked_writer_do_not_delay_the_end_of_a_closing() {
+    let (mut network, _) = deliver_texts_to_stopped_owner();
+    let id = network.get_group(0).id;
+    network.call_client(0, async |client| client.set_blocked(ClientId(1), true).await).unwrap();
+    network.leave_group(0);
+    network.run_rounds(40.0);
+    let list_key_numbers =
+        async |client: &Client| client.store.read(|records| Ok(records.get_group(id)?.list_key_numbers()));
+    assert_eq!(network.call_client(0, list_key_numbers).unwrap(), [0; 0]);
+    assert_eq!(network.get_status(0).reading, ReadingProgress::Complete);
+}
+
+#[test]
+#[should_panic(expected = "W1030")]
+fn member_is_told_if_the_text_of_a_blocked_writer_has_expired() {
+    let mut network = Network::with_parameters(3, Parameters { retention_rounds: 40, ..create_parameters() });
+    network.create_group(0, &[1, 2]);
+    network.call_client(2, async |client| client.set_blocked(ClientId(1), true).await).unwrap();
+    network.queue_group_text(1, "unread");
+    network.run_rounds(20.0);
+    assert_eq!(network.list_texts(0), ["unread"]);
+    let row_count = network.servers.lock().rows.len() as u64;
+    network.run_rounds(40.0);
+    network.servers.lock().first_retained_row = row_count;
+    network.run_rounds(4.0);
+    network.call_client(2, async |client| client.set_blocked(ClientId(1), false).await).unwrap();
+    network.run_rounds(16.0);
+    assert!(network.list_texts(2) == ["unread"] || network.has_loss_notice(2), "W1030");
+}
+
+#[test]
 fn restored_owner_reads_the_delivered_texts_of_a_group_that_its_original_has_closed() {
     let (mut network, backup) = deliver_texts_to_stopped_owner();
     network.leave_group(0);

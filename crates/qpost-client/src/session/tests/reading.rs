@@ -213,6 +213,21 @@ fn successor_waits_through_an_outage_of_several_retention_periods() {
 }
 
 #[test]
+fn reply_with_only_a_partition_leaves_the_mailbox_unchecked() {
+    let mut network = Network::new(2);
+    network.add_faults(&Vec::from_iter((7..20).map(|round| (round, Fault::OnlyPartitions))));
+    network.run_rounds(4.0);
+    network.simulation.crash_host(network.clients[1].host);
+    network.queue_message(0, 1, "waiting text");
+    network.run_rounds(4.0);
+    network.simulation.restart_host(network.clients[1].host);
+    network.run_rounds(6.0);
+    assert_eq!((network.get_status(1).reading, network.list_texts(1).len()), (ReadingProgress::Unchecked, 0));
+    network.run_rounds(12.0);
+    assert_eq!((network.get_status(1).reading, network.list_texts(1).len()), (ReadingProgress::Complete, 1));
+}
+
+#[test]
 fn reading_is_complete_only_with_a_recent_mailbox_reply_and_no_waiting_cell() {
     let mut network = Network::new(2);
     network.add_faults(&Vec::from_iter((20..30).map(|round| (round, Fault::CorruptReplies))));

@@ -52,6 +52,8 @@ pub enum Fault {
     SkipMembers,
     DropPollReplies,
     DropSecondParts,
+    /// The gateway sends an authentic partition in place of the total of a mailbox.
+    OnlyPartitions,
 
     /// Another copy of each client uses the same gateway and another committee, and its dummy is the committed cell.
     OtherCopy,
