@@ -27,7 +27,7 @@ At 500 servers, a retry also omitted 13 servers whose entries were queued, and a
 | **Robust attempts wait for four failures** if there are under t spare servers, no accusation and no failed check. | Robustness serves progress only. Byzantine servers that stay away to cause this condition gain two ordinary attempts. |
 | **A layer that needs a slow dealer allows for its rate.** The slowest uplinks deal last. | No timeout assumes under a quarter of the rate of the slowest server but t. |
 | **The results wait for a commit quorum** until the leader is overdue. | With fewer receivers the attempt fails anyway. |
-| **Slices.** Each request is cut into 16 ranges of sharings, whose dealers follow from the manifest's weights. | Each slice is a part of the layer, with its own dealer quorum, syndromes and transcript entry. A repeated layer has fresh sharings, masks and coin. The test of products covers the whole result. It cannot locate the dealer of a slice, so 8 rounds after a failed check have none. |
+| **Slices.** Each request is cut into 16 ranges of sharings, whose dealers follow from the manifest's weights. | Each slice is a part of the layer, with its own dealer quorum, syndromes and transcript entry. A repeated layer has fresh sharings, masks and coin. The test of products covers the whole result. It cannot locate the dealer of a slice, so 8 rounds after a failed check or a nonzero syndrome have none. |
 | **Servers report without waiting for all entries**, if every awaited server's batch has arrived and none was replaced. They still wait for the expected leader. One that was late twice is not awaited. | Only waits change. The comparison of the manifest and the refusal of an outage's margins are as before. |
 
 ### False rates
@@ -40,6 +40,42 @@ One cost exceeds that of a crash. Only t servers get seeds, so t liars can take 
 
 A Byzantine leader can name half of the lanes without need, which costs at most four times the bytes of that attempt's products. Servers do not compare the choice with
 their own prediction, because liars could then tell them other rates than the leader, and get an honest manifest refused.
+
+## What each change gains
+
+All runs are simulated on virtual time, once each with seed 0. The tables have seconds from the deadline to the commit. The first commit includes a failed wide attempt. The three middle rows of the first table, and the second table, had the early decision that was later reverted.
+
+| the 60 servers above | first | next three | readers of 240 within 6 rounds |
+|---|---|---|---|
+| 0.5.0 | None | None | 0 |
+| Trailing servers, the named height and the commit quorum | 92 | None | 0 |
+| Also control frames, paced replies, reserves, and all above but chosen lanes and slices | 62 | 67, none, 140 | 101 |
+| Also chosen lanes: 6 instead of 8 | 28 | 30, 24, 30 | 240 |
+| Also slices | 28 | 25, 20, 28 | 240 |
+| Also the polls' budget, and no pulls or detours on queued links | 28 | 24, 19, 25 | 240 |
+
+Until the last row, commits stopped again after those four. Replies and detoured copies filled the slow downlinks, whose servers then missed the entries. With the last row every round commits, within 26 s.
+The model predicted transfers of 19.3 s for an attempt whose layers took 19.2.
+
+| 60 servers with log-uniform links of 2 to 1,000 Mbit/s | healthy | first after the loss of 30% | next seven |
+|---|---|---|---|
+| Without slices | 5.5 | 24 | 11 to 17 |
+| With slices | 5.5 | 16 | 7 to 9 |
+| With slices, if a fifth announces a tenth of its rate | 6.0 | 20 | 9 to 13 |
+| The same, with ten times its rate | 6.5 | 28 | 13 to 23 |
+
+Everybody read within 6 rounds in all four. A crash of a further fifth would leave no quorum.
+
+With 150 healthy servers, 100 clients and the reference links, not waiting for all entries moved the manifest from 0.65 to 0.45 s, and the mean commit from 4.86 to 4.76 s.
+
+Deferred rounds, the partial correction, the later robust attempts and the timeouts by rate were **not measured alone** in a simulation. A backlog of four rounds on slow links takes two commits
+(`backlog_is_one_commit_on_fast_links_and_several_on_slow_ones`). Correcting 4 of 60 submissions deals under a quarter of the bytes of correcting all.
+
+## What remains
+
+- With 30 servers on links of 1 Mbit/s that are half full, a shuffle takes 75 to 125 s after the loss of 30%. The links are then full, since the stored lanes halve, and reading does not resume within 6 rounds.
+- The model omits round trips, the keys of the tags and all other traffic, and assumes that a partition is reshared. Preparations and polls have neither chosen lanes nor slices.
+- One replaced batch makes every server wait for all entries again, so a single late client can undo that gain.
 
 ## What was rejected
 

@@ -30,4 +30,10 @@ and the seven that survive a crash have 13, since they deal to fewer receivers.
 | The fix, and a wait in only every fourth attempt for those that have missed two | 9, 10, 10, 11 | 7, 8, 5, 6 |
 
 Each attempt waits about 2 s for the slow servers. Those that enter in time can also lead or deal, and then delay or fail it. The fourth row was not kept: it leaves that second cause, and one
-omission would end the waits for an honest server with a long round trip for good. `three_slow_receivers_of_10_cost_no_more_commits_than_their_crash` is unchanged, and still expected to fail.
+omission would end the waits for an honest server with a long round trip for good.
+
+## Measured again
+
+With the [attempts for an outage](../attempts-in-an-outage.md) and the [control frames](../control-frames.md), no server waits for one that was late twice, and it stays a participant. The same 12 rounds
+have 11, 12 and 9 commits at 24 µs per byte, and 11 and 7 at 12 µs. After a crash, the first seed has 12. `three_slow_receivers_of_10_cost_no_more_commits_than_their_crash` now passes, but
+two of these five runs would not, so the issue stays open. Which change gains how much was not measured.

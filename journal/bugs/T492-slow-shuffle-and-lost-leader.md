@@ -27,3 +27,8 @@ None passes, and larger records delay the polls on full links, so none was kept.
 The probable cause is the [rate control](h281-work-after-a-failure.md#what-remains-of-h280), which does not see a queue in the sender's own uplink. Dealings already have 31 bits per element.
 
 **Cost.** A leader that waits for stragglers answers more pings.
+
+## Measured again
+
+`slow_shuffle_of_300_mailboxes_commits_within_20_rounds` now passes on all eight seeds, since the changes of [the attempts](../attempts-in-an-outage.md), the [control frames](../control-frames.md) and the partitions.
+Which of them saves the time was not measured.

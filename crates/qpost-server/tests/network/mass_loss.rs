@@ -62,7 +62,8 @@ fn leader_cannot_give_a_healthy_network_the_margins_of_an_outage() {
         fn intercept_payload(&self, to: ServerId, step: &str, payload: &mut Vec<u8>) {
             let is_shuffle = matches!(postcard::take_from_bytes::<(u64, Round)>(payload), Ok(((1.., _), _)));
             if is_shuffle && to.0 < 12 && matches!(step, "ready" | "manifest") {
-                payload.clear();
+                // The first byte is the stage. A leader still names a server that it last saw in the previous attempt.
+                payload[0] = 0;
             }
         }
     }

@@ -56,7 +56,6 @@ fn shuffle_that_takes_over_four_rounds_on_the_declared_uplinks_commits() {
 
 /// The transfers need about 19.4 rounds, so a single seed can pass.
 #[test]
-#[should_panic(expected = "no submission was committed")]
 fn slow_shuffle_of_300_mailboxes_commits_within_20_rounds() {
     (2..10).for_each(|seed| assert_slow_commit(seed, 300, 20));
 }
