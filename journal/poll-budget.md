@@ -21,7 +21,11 @@ gateway. Two smaller cases had the same shape: 13 slow disks of 30 stopped all r
 | The rest of a round | 145% of the shuffle, which fits 500 servers | Failed. With 10 servers it predicted 4.66 MB against 3.0 measured. |
 | | The shuffle, and 150 KB / n + 250 bytes per mailbox | Built. It predicts 3.6 MB there. |
 | The planned part of a round | 80% of the paced rate | Not enough alone. Polls are 17% of the bytes of 10 servers, so a sixth less rate left them the minimum. |
-| | Also half of what the rest leaves of 100% | Built. At five sixths of the fitting rate that is over half of the fetches, whatever their part is. |
+| | Also half of what the rest leaves of 100% | Failed. After a loss of 30%, late shuffles halved the limit in each round, from 1.7 MB to 40 KB, and four tests read nothing within 6 rounds. The commits were no faster. |
+| | At least half of the link | Failed. Replies get an eighth of a full link, and at half of the fitting rate the last pass answered nothing. |
+| | At least a fifth, of the declared rate and of the sent bytes | Built. At five sixths of the fitting rate that is at least half of the fetches, whatever their part is. |
+| Other records to a gateway | They delay each record of a reply by up to half a round. | Failed. Behind a shuffle without a pause, 0 to 2 of 30 fetches were answered per round, and few mailboxes. |
+| | They lengthen its interval to at most 4, 2 or 1 times its own. | 2 is built. With 4, two tests of full links failed, and 1 protects no slow gateway. |
 | The order | A hash of the client, rotated by the golden ratio | Failed. With 3 of 12 fetches admitted, 3 of 24 clients had no answer in 17 rounds, since their neighbors in the order were close. |
 | | The golden ratio times the sum of pass and client | Built. All 24 are answered, and the minimum serves each of 320 within 13 passes. |
 | Links below their declared rate | Halve at a backlog, and else double. | Rejected. It fails in every second round, and so always for the same clients. |
@@ -33,6 +37,25 @@ gateway. Two smaller cases had the same shape: 13 slow disks of 30 stopped all r
 
 Sessions still start with polls in either round. A first fetch without them would fetch no cell in its round, and a session of two rounds might
 read nothing. The budget instead ranks such fetches last.
+
+## Gains
+
+Each figure is from one run, with 30 servers. A rolling restart stops another fifth in each round, on virtual time. The slow disks add 6 ms to each read, on
+processes with 8 s rounds. Other work kept that machine at 2 to 4 times its cores, so those runs overstate every scan.
+
+| case | 0.5.0 | restarts and repetitions | also the budget and the queue of scans | also concurrent and early reads |
+|---|---|---|---|---|
+| Rolling restart: rounds 2 to 18 with answered polls | 1 | 17 | | |
+| The same: p99 and most rounds until a message is read | 20, 21 | 5, 6 | | 5 to 6, and 5 to 7, in three seeds |
+| 10 slow disks: read of 64 | 64, of which 8 were late | 64, in time | | 64, in time |
+| The same: aborted poll attempts | Nearly every second one | Every second one | | None |
+| 13 slow disks: read of 64 | 0 | | 0 | 64, of which 16 were late |
+
+By the cost model, the reference network's budget fits 35,800 fetches of half rows, or 29,000 after the loss of 30%, and 2,500 are scheduled. With 1,000 servers it fits
+47,000, or 30,000 with a fifth down, and 25,000 are scheduled. Omitting strided levels was not built, since the slow disks read everything without it.
+
+Fetches are also opened apart from the attempts, get at most two versions of a mailbox, and free their selectors with each slice of at most 8,192. Neither the gain
+in memory nor that in mailboxes was measured, and no test fails without those changes.
 
 ## Why it is safe
 
@@ -65,6 +88,9 @@ it. The plan masks those rows, and the cache ends with the server's tasks.
 
 ## What remains
 
+- With 500 servers on 0.6 cores each, the second round of polls after a loss of 30% admitted more than the processors finished: 19 s of CPU per server, and a
+  quarter answered after 82 s. The capacity counts only the scan, at the speed of an earlier one, and repetitions may fill all of it.
+- Replies get an eighth of a link that the shuffle fills, which is less than the least budget. Some dealt fetches then expire.
 - The budget uses the mean server's bytes. It ignores that slow servers deal less, and that a slow gateway receives as many replies as a fast one.
 - Deferred clients repeat the last levels of different passes, and each such pass adds two levels of reads.
 - Nothing limits the submissions, so links that cannot carry the shuffle itself still commit rarely.

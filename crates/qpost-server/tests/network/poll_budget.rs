@@ -1,18 +1,18 @@
 //! An overloaded network answers as many fetches as fit, and deals no others.
 
 use std::collections::BTreeSet;
-use std::num::NonZeroU64;
 use std::ops::Range;
+use std::time::Duration;
 
 use qpost_protocol::poll::is_poll_scheduled;
 use qpost_protocol::{ClientId, Round, ServerId, SubmissionId};
 use qpost_server::Observer;
 
-use crate::cluster::{Cluster, ServerLog};
-use crate::recovery::{limit_links, restart_with_rate, run_until_round_time, set_bandwidth, start_cluster};
+use crate::cluster::{Cluster, ROUND, ServerLog};
+use crate::recovery::{limit_links, run_until_round_time, start_cluster};
 
 const CLIENT_COUNT: usize = 30;
-/// The lowest rate at which the budget admits all fetches of that many clients on 10 servers. The tests below show that.
+/// The lowest rate at which the predicted 5.1 MB of a round with that many clients on 10 servers fit the planned part of a link.
 const FITTING_MBIT_PER_SECOND: u32 = 6;
 
 type FetchSet = BTreeSet<(Round, ClientId)>;
@@ -22,12 +22,11 @@ fn collect_fetches(cluster: &Cluster, rounds: &Range<Round>, get_set: impl Fn(&S
     fetches.filter(|(round, _)| rounds.contains(round)).collect()
 }
 
-/// Returns the answered fetches of each pass of `rounds`.
+/// Returns the answered scheduled fetches of each pass of `rounds`.
 fn count_pass_answers(cluster: &Cluster, rounds: Range<Round>) -> Vec<usize> {
-    rounds
-        .step_by(2)
-        .map(|round| collect_fetches(cluster, &(round..round + 2), |log| &log.answered_polls).len())
-        .collect()
+    let mut answered = collect_fetches(cluster, &rounds, |log| &log.answered_polls);
+    answered.retain(|&(round, client)| is_poll_scheduled(SubmissionId { round, client }));
+    rounds.step_by(2).map(|round| answered.range((round, ClientId(0))..(round + 2, ClientId(0))).count()).collect()
 }
 
 /// Like [`count_pass_answers`]. It also asserts that every other fetch was deferred before any dealing, and that no client has
@@ -37,8 +36,11 @@ fn count_answered_fetches(cluster: &Cluster, rounds: Range<Round>) -> Vec<usize>
     let answered = collect_fetches(cluster, &rounds, |log| &log.answered_polls);
     let deferred = collect_fetches(cluster, &rounds, |log| &log.deferred_polls);
     assert_eq!(Vec::from_iter(sent.difference(&answered)), Vec::from_iter(&deferred));
-    assert!(sent.iter().all(|&(round, client)| is_poll_scheduled(SubmissionId { round, client })), "sent is {sent:?}");
-    for next_fetch in deferred.iter().map(|&(round, client)| (round + 2, client)) {
+    for &(round, client) in
+        deferred.iter().filter(|&&(round, client)| is_poll_scheduled(SubmissionId { round, client }))
+    {
+        assert!(!sent.contains(&(round + 1, client)), "client {client} has repeated the polls of round {round}");
+        let next_fetch = (round + 2, client);
         let gateways = cluster.servers.iter().filter(|server| server.log.lock().received_polls.contains(&next_fetch));
         assert_eq!(gateways.count(), 1, "next_fetch is {next_fetch:?}");
     }
@@ -63,7 +65,7 @@ fn half_of_the_fetches_of_every_pass_are_answered_at_five_sixths_of_the_rate_tha
     let mut cluster = start_limited_cluster(FITTING_MBIT_PER_SECOND * 5 / 6);
     run_until_round_time(&mut cluster, 23.0);
     let counts = count_answered_fetches(&cluster, 8..20);
-    assert!(counts.iter().all(|count| (CLIENT_COUNT / 2..CLIENT_COUNT).contains(count)), "counts is {counts:?}");
+    assert!(counts.iter().all(|count| 2 * count >= CLIENT_COUNT), "counts is {counts:?}");
 }
 
 #[test]
@@ -77,20 +79,38 @@ fn eighth_is_answered_at_half_of_the_rate_that_fits_and_all_is_normal_4_rounds_a
     (remaining_count..CLIENT_COUNT).for_each(|client| cluster.stop_client(client));
     // Behind a saturated shuffle, a gateway's fetches can miss the attempt.
     let counts = count_pass_answers(&cluster, 8..20);
+    assert!(!collect_fetches(&cluster, &(8..20), |log| &log.deferred_polls).is_empty());
     assert!(counts.iter().all(|&count| 8 * count >= CLIENT_COUNT), "counts is {counts:?}");
 
-    run_until_round_time(&mut cluster, 33.0);
+    run_until_round_time(&mut cluster, 35.0);
     assert_eq!(count_answered_fetches(&cluster, 26..30), [remaining_count; 2]);
-
-    // The shuffle of all 30 mailboxes still takes over a round, until the links are faster.
-    restart_with_rate(&mut cluster, FITTING_MBIT_PER_SECOND);
-    set_bandwidth(&mut cluster, NonZeroU64::new(u64::from(FITTING_MBIT_PER_SECOND) * 1_000_000));
-    run_until_round_time(&mut cluster, 43.0);
-    assert_eq!(count_answered_fetches(&cluster, 36..40), [remaining_count; 2]);
     let commits = Vec::from_iter(cluster.servers[0].log.lock().commits.iter().map(|&(round, _)| round));
-    assert!((36..42).all(|round| commits.contains(&round)), "commits is {commits:?}");
+    assert!((26..32).all(|round| commits.contains(&round)), "commits is {commits:?}");
     cluster.assert_all_read(0);
     assert!(cluster.clients.iter().all(|(_, log)| log.lock().resend_count == 0));
+}
+
+/// Makes the scan of each fetch take a ninth of a round.
+struct SlowProcessor;
+
+impl Observer for SlowProcessor {
+    fn get_fetch_scan_delay(&self) -> Option<Duration> {
+        Some(ROUND / 9)
+    }
+}
+
+#[test]
+fn slow_processors_answer_every_dealt_fetch_and_all_is_normal_4_rounds_after_they_recover() {
+    let mut cluster = start_cluster(1, 10, 20);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = Some(Box::new(SlowProcessor)));
+    run_until_round_time(&mut cluster, 17.0);
+    cluster.servers.iter().for_each(|server| *server.interceptor.lock() = None);
+    run_until_round_time(&mut cluster, 25.0);
+    let counts = count_answered_fetches(&cluster, 8..16);
+    assert!(counts.iter().all(|count| (10..20).contains(count)), "counts is {counts:?}");
+    assert_eq!(count_answered_fetches(&cluster, 20..24), [20; 2]);
+    let commits = Vec::from_iter(cluster.servers[0].log.lock().commits.iter().map(|&(round, _)| round));
+    assert_eq!(commits, Vec::from_iter(0..24));
 }
 
 /// Overwrites each capacity and each budget in the messages of `step` to the servers whose identifier has `receiver_parity`.

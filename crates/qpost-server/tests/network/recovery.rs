@@ -29,23 +29,18 @@ pub fn run_until_round_time(cluster: &mut Cluster, round_time: f64) {
     cluster.simulation.run_for(ROUND.mul_f64(round_time) - elapsed).unwrap();
 }
 
-pub fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>) {
+fn set_bandwidth(cluster: &mut Cluster, bits_per_second: Option<NonZeroU64>) {
     cluster.servers.iter().for_each(|server| cluster.simulation.set_host_bandwidth(server.host, bits_per_second));
-}
-
-/// Restarts all servers with declared links of `mbit_per_second`.
-pub fn restart_with_rate(cluster: &mut Cluster, mbit_per_second: u32) {
-    cluster.crash_servers(0..cluster.servers.len());
-    for server in 0..cluster.servers.len() {
-        cluster.servers[server].log.lock().upload_mbit_per_second = NonZeroU32::new(mbit_per_second);
-        cluster.restart_server(server);
-    }
 }
 
 /// Restarts all servers in round 3 with declared links of `mbit_per_second`, and limits the links to that in round 6.
 pub fn limit_links(cluster: &mut Cluster, mbit_per_second: u32) {
     run_until_round_time(cluster, 3.6);
-    restart_with_rate(cluster, mbit_per_second);
+    cluster.crash_servers(0..cluster.servers.len());
+    for server in 0..cluster.servers.len() {
+        cluster.servers[server].log.lock().upload_mbit_per_second = NonZeroU32::new(mbit_per_second);
+        cluster.restart_server(server);
+    }
     run_until_round_time(cluster, 6.6);
     set_bandwidth(cluster, NonZeroU64::new(u64::from(mbit_per_second) * 1_000_000));
 }

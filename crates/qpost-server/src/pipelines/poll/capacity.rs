@@ -7,11 +7,16 @@ use std::time::Duration;
 
 use qpost_mpc::poll::Work;
 use qpost_protocol::Round;
+use tokio::time::Instant;
 
 /// The fraction of a round for which the link and the processor are planned. Repair and retries get the rest.
 const PLANNED_ROUND_FRACTION: f64 = 0.8;
+/// The fraction of a link that fetches get whatever the rest of a round takes. Deferring them would hardly speed up a late shuffle.
+const MIN_LINK_FRACTION: f64 = 0.2;
 /// The rounds after one whose polls the link has not carried in time in which it counts as full.
 const FULL_LINK_ROUNDS: Round = 4;
+/// The shortest time over which the sent bytes are averaged.
+const MIN_SAMPLE_ROUNDS: f64 = 0.9;
 /// One round's measurement changes the limit of the link by at most this factor.
 const MAX_LIMIT_STEP: f64 = 2.0;
 /// A slice that computes for less than this fraction of a round mostly measures its overhead, and lowers no estimate.
@@ -39,18 +44,19 @@ pub struct ScanCapacity {
     recent_bytes: (Round, u64),
     /// The predicted bytes that the link carries in time, if it has recently been full.
     link_limit: Option<u64>,
+    /// The time of the latest sample of the link, and the bytes that this server had sent by then.
+    traffic_sample: Option<(Instant, u64)>,
+    /// What it has sent per round between the last two samples.
+    sent_round_bytes: u64,
     /// The latest round whose polls the link has not carried in time.
     full_link_round: Option<Round>,
 }
 
 /// Returns the bytes that a link of `bytes_per_second` leaves for fetches, if the rest of a round takes `other_bytes`.
-///
-/// If that leaves them little of the planned time, they get half of what it leaves of the whole round.
 fn get_free_bytes(bytes_per_second: u64, round_duration: Duration, other_bytes: u64) -> u64 {
     let round_bytes = bytes_per_second as f64 * round_duration.as_secs_f64();
-    let [planned_bytes, free_bytes] = [PLANNED_ROUND_FRACTION * round_bytes, round_bytes]
-        .map(|byte_count| (byte_count as u64).saturating_sub(other_bytes));
-    planned_bytes.max(free_bytes / 2)
+    let planned_bytes = ((PLANNED_ROUND_FRACTION * round_bytes) as u64).saturating_sub(other_bytes);
+    planned_bytes.max((MIN_LINK_FRACTION * round_bytes) as u64)
 }
 
 impl ScanCapacity {
@@ -61,6 +67,8 @@ impl ScanCapacity {
             read_duration: Duration::ZERO,
             recent_bytes: (0, 0),
             link_limit: None,
+            traffic_sample: None,
+            sent_round_bytes: 0,
             full_link_round: None,
         }
     }
@@ -80,11 +88,24 @@ impl ScanCapacity {
         let planned_duration = self.round_duration.mul_f64(PLANNED_ROUND_FRACTION);
         // Deferring further fetches would not shorten the reads.
         let scan_duration = planned_duration - self.read_duration.min(planned_duration / 2);
+        let min_limit = (MIN_LINK_FRACTION * self.sent_round_bytes as f64) as u64;
         Work {
             bytes: get_free_bytes(bytes_per_second, self.round_duration, other_bytes)
-                .min(self.link_limit.unwrap_or(u64::MAX)),
+                .min(self.link_limit.map_or(u64::MAX, |limit| limit.max(min_limit))),
             multiplications: self.count_multiplications(scan_duration).saturating_sub(unfinished_multiplications),
         }
+    }
+
+    /// Records that this server has sent `total_bytes` of all traffic so far. On a full link, that shows its true rate.
+    pub fn record_traffic(&mut self, total_bytes: u64) {
+        if let Some((time, earlier_bytes)) = self.traffic_sample {
+            let round_count = time.elapsed().div_duration_f64(self.round_duration);
+            if round_count < MIN_SAMPLE_ROUNDS {
+                return;
+            }
+            self.sent_round_bytes = (total_bytes.saturating_sub(earlier_bytes) as f64 / round_count) as u64;
+        }
+        self.traffic_sample = Some((Instant::now(), total_bytes));
     }
 
     /// Records that the polls of `round`, which were predicted to have `byte_count` bytes, have waited for the link for
@@ -253,6 +274,17 @@ mod tests {
         capacity.record_delay(1, 8000, SECOND, true);
         (0..2).for_each(|_| capacity.record_delay(2, 1, 2 * ROUND, true));
         assert_eq!(capacity.get_capacity(1 << 20, 0, 0).bytes, 2000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetches_keep_a_fifth_of_the_link_behind_a_late_shuffle_whatever_rate_it_declares() {
+        let mut capacity = ScanCapacity::new(ROUND);
+        for round in 0..9 {
+            capacity.record_traffic(round * 60_000);
+            capacity.record_delay(round, 1, 2 * ROUND, true);
+            tokio::time::advance(ROUND).await;
+        }
+        assert_eq!([1000, 1 << 30].map(|rate| capacity.get_capacity(rate, 90_000, 0).bytes), [12_000; 2]);
     }
 
     #[test]

@@ -225,6 +225,7 @@ impl Polls {
     /// Returns the work that this server can do for `opened`, besides the rest of their round.
     fn assess_capacity(&self, state: &LedgerState, opened: &OpenedFetches) -> Work {
         let (context, mut capacity) = (&self.context, self.scan_capacity.lock());
+        capacity.record_traffic(context.traffic.get_totals().bytes_sent);
         let max_delay = context.parameters.get_round_duration().mul_f64(MAX_REPLY_QUEUE_ROUNDS);
         if context.mesh.get_queue_delay(Topic::Reply.get_priority()) > max_delay {
             capacity.record_backlog(opened.round);
