@@ -41,7 +41,7 @@ read nothing. The budget instead ranks such fetches last.
 ## Gains
 
 Each figure is from one run, with 30 servers. A rolling restart stops another fifth in each round, on virtual time. The slow disks add 6 ms to each read, on
-processes with 8 s rounds. Other work kept that machine at 2 to 4 times its cores, so those runs overstate every scan.
+processes with 8 s rounds. Other work mostly kept that machine at 2 to 4 times its cores. No run has the last two changes of the table above.
 
 | case | 0.5.0 | restarts and repetitions | also the budget and the queue of scans | also concurrent and early reads |
 |---|---|---|---|---|
@@ -49,7 +49,7 @@ processes with 8 s rounds. Other work kept that machine at 2 to 4 times its core
 | The same: p99 and most rounds until a message is read | 20, 21 | 5, 6 | | 5 to 6, and 5 to 7, in three seeds |
 | 10 slow disks: read of 64 | 64, of which 8 were late | 64, in time | | 64, in time |
 | The same: aborted poll attempts | Nearly every second one | Every second one | | None |
-| 13 slow disks: read of 64 | 0 | | 0 | 64, of which 16 were late |
+| 13 slow disks: read of 64 | 0 | | 0 | 64 in time on a quiet machine, and with 16 late on a busy one |
 
 By the cost model, the reference network's budget fits 35,800 fetches of half rows, or 29,000 after the loss of 30%, and 2,500 are scheduled. With 1,000 servers it fits
 47,000, or 30,000 with a fifth down, and 25,000 are scheduled. Omitting strided levels was not built, since the slow disks read everything without it.
@@ -90,6 +90,8 @@ it. The plan masks those rows, and the cache ends with the server's tasks.
 
 - With 500 servers on 0.6 cores each, the second round of polls after a loss of 30% admitted more than the processors finished: 19 s of CPU per server, and a
   quarter answered after 82 s. The capacity counts only the scan, at the speed of an earlier one, and repetitions may fill all of it.
+- With 6 ms per read, a scan of 30 servers' rows still takes about 7 s, and the first one 12. Its rows exceed the cache, and it was not profiled.
+- The loss of 30% on links that were half used was not simulated again after the least budget rose.
 - Replies get an eighth of a link that the shuffle fills, which is less than the least budget. Some dealt fetches then expire.
 - The budget uses the mean server's bytes. It ignores that slow servers deal less, and that a slow gateway receives as many replies as a fast one.
 - Deferred clients repeat the last levels of different passes, and each such pass adds two levels of reads.
