@@ -66,3 +66,8 @@ It assumed t Byzantine servers with the leader, false rates and capacities, and 
 | The new test of the reserves failed at some sizes. | The product now requires more receivers. The test uses that count, and bounds it. |
 | `FirstAttemptEraser` skips two rates instead of one. | As strict. It follows the message's layout. |
 | All others | Only arguments and visibility changed. |
+
+## A test that failed at the end of the review
+
+`mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers` is unchanged since 0.5.0, and failed on e4ec20db: three of six texts were unread after 6 rounds, and all were read after 8.
+Every scheduled fetch of those rounds was answered, and none was deferred. The second commit after the loss took over a round, without an abort. The cause was not found.
