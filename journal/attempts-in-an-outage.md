@@ -28,7 +28,7 @@ At 500 servers, a retry also omitted 13 servers whose entries were queued, and a
 | **A layer that needs a slow dealer allows for its rate.** The slowest uplinks deal last. | No timeout assumes under a quarter of the rate of the slowest server but t. |
 | **The results wait for a commit quorum** until the leader is overdue. | With fewer receivers the attempt fails anyway. |
 | **Slices.** Each request is cut into 16 ranges of sharings, whose dealers follow from the manifest's weights. | Each slice is a part of the layer, with its own dealer quorum, syndromes and transcript entry. A repeated layer has fresh sharings, masks and coin. The test of products covers the whole result. It cannot locate the dealer of a slice, so 8 rounds after a failed check or a nonzero syndrome have none. |
-| **Servers report without waiting for all entries**, if every awaited server's batch has arrived and none was replaced. They still wait for the expected leader. One that was late twice is not awaited. | Only waits change. The comparison of the manifest and the refusal of an outage's margins are as before. |
+| **A server whose entry was late twice is not awaited**, but stays a participant. | Only waits change. The comparison of the manifest and the refusal of an outage's margins are as before. |
 
 ### False rates
 
@@ -66,8 +66,6 @@ The model predicted transfers of 19.3 s for an attempt whose layers took 19.2.
 
 Everybody read within 6 rounds in all four. A crash of a further fifth would leave no quorum.
 
-With 150 healthy servers, 100 clients and the reference links, not waiting for all entries moved the manifest from 0.65 to 0.45 s, and the mean commit from 4.86 to 4.76 s.
-
 Deferred rounds, the partial correction, the later robust attempts and the timeouts by rate were **not measured alone** in a simulation. A backlog of four rounds on slow links takes two commits
 (`backlog_is_one_commit_on_fast_links_and_several_on_slow_ones`). Correcting 4 of 60 submissions deals under a quarter of the bytes of correcting all.
 
@@ -75,7 +73,7 @@ Deferred rounds, the partial correction, the later robust attempts and the timeo
 
 - With 30 servers on links of 1 Mbit/s that are half full, a shuffle takes 75 to 125 s after the loss of 30%. The links are then full, since the stored lanes halve, and reading does not resume within 6 rounds.
 - The model omits round trips, the keys of the tags and all other traffic, and assumes that a partition is reshared. Preparations and polls have neither chosen lanes nor slices.
-- One replaced batch makes every server wait for all entries again, so a single late client can undo that gain.
+- Servers still wait for all entries before they report, which took 1.1 s with 500 servers.
 
 ## What was rejected
 
@@ -85,4 +83,5 @@ Deferred rounds, the partial correction, the later robust attempts and the timeo
 | A second input group for the corrected submissions | Slots are pseudorandom, so both groups would deal nearly every tile, which doubles the input layer. |
 | Nonce digests for each round or bucket in every report | Slow servers lack the submissions of dead gateways, which are in every bucket. |
 | Deciding the first three layers as soon as all but their slack have reported | It took 150 healthy servers from 4.8 to 4.35 s, but left out servers whose reports arrived in the same instant, which failed two tests. It was reverted. Once trailers avoided most retransmission timeouts, a variant with a short delay gained 0.06 s. |
+| Reporting without waiting for all entries, once every batch has arrived | With 150 healthy servers and the reference links, the manifest came after 0.45 s instead of 0.65, and the mean commit after 4.76 instead of 4.86. But `mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers` failed on all five seeds that were tried, and passed on all with the wait. Its leaders, which need 3 ms per message, were declared unresponsive. The mechanism was not traced further. It was reverted after the runs above, of which all but the first two had it. |
 | Lanes down to t / 5 | Half of the lanes already cost four times the bytes, and the frame limits would have to grow. |

@@ -134,13 +134,6 @@ impl Attempt<'_> {
         BTreeMap::from_iter(ranks.zip(members.cycle().skip(offset))).into_values().collect()
     }
 
-    /// Returns the server that leads if all awaited ones enter. Two leaders could otherwise each collect a quorum of reports.
-    pub(super) fn find_expected_leader(&self) -> Option<ServerId> {
-        let awaited = self.get_candidates().difference(&self.list_unawaited_servers());
-        let slow_servers = self.driver.inbox.state.lock().collect_links(&awaited).find_slow_servers();
-        self.rank_leaders().into_iter().filter(|&id| awaited.contains(id)).min_by_key(|&id| slow_servers.contains(id))
-    }
-
     /// Returns whether this server makes the attempt robust if it leads. Victims of wrong shares count too: they lack the
     /// results of an attempt that succeeds, and only a robust one lets them prove that.
     pub(super) fn expects_deviations(&self) -> bool {

@@ -168,19 +168,16 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Waits briefly for the entries that can change this server's report or its receiver: those of the expected leader, and of
-    /// the servers outside `get_final_senders`, whose batches of inputs precede their entries.
-    pub async fn wait_for_batches(&self, get_final_senders: impl Fn() -> ServerSet) {
+    /// Waits briefly for the remaining entries, each of which follows its server's batch of inputs.
+    pub async fn wait_for_batches(&self) {
         self.start_wait("batches");
-        let leader = ServerSet::from_iter(self.find_expected_leader());
-        let find_arrived =
-            |state: &InboxState| self.find_ready_servers(state).union(&get_final_senders().difference(&leader));
-        let late_servers = self.wait_for_stragglers(&ServerSet::default(), find_arrived).await;
+        let late_servers =
+            self.wait_for_stragglers(&ServerSet::default(), |state| self.find_ready_servers(state)).await;
         self.finish_wait(&late_servers);
     }
 
     /// Returns the servers for which no wait continues beyond its quorum.
-    pub(super) fn list_unawaited_servers(&self) -> ServerSet {
+    fn list_unawaited_servers(&self) -> ServerSet {
         // A robust attempt may need every honest server.
         let late_servers = if self.expects_deviations() {
             ServerSet::default()

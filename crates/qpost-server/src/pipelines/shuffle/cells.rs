@@ -74,7 +74,7 @@ pub async fn run_shuffle(
     view: &LedgerView,
 ) -> Result<AttemptResult, AttemptError> {
     let (state, round) = (attempt.state, attempt.id.round);
-    attempt.wait_for_batches(|| rounds.entry.forwarded_pieces.get_final_senders(round)).await;
+    attempt.wait_for_batches().await;
     #[cfg_attr(not(feature = "lab"), expect(unused_mut))]
     let mut reconstructed = reconstruct_forwarded_pieces(&rounds.entry, view, round).await;
     #[cfg(feature = "lab")]
