@@ -1,9 +1,9 @@
 // The file of a message. Its content is untrusted: the browser saves it as bytes, and shows it only as a raster image.
 
-import { loadFileContent, recordShownFile } from "./api.js";
+import { loadFileContent } from "./api.js";
 import { confirmAction, createElement, findButton, formatCount, formatSize, getElement } from "./dom.js";
 import { describeReceiveDuration } from "./status.js";
-import { createTimerAttribute, hasUnstartedTimer } from "./timers.js";
+import { createTimerAttribute, hasUnstartedTimer, recordSavedFile } from "./timers.js";
 
 /** The formats that can run no script, each with the offset and the bytes of its signature. */
 const IMAGE_SIGNATURES = /** @type {const} */ ([
@@ -106,7 +106,7 @@ async function saveFile({ dataset }) {
   const text =
     "This file disappears once its timer has ended. Check that the browser has saved it. If you cancel, it stays here.";
   if (await confirmAction("Has the file been saved?", text, "Saved, start the timer")) {
-    await recordShownFile(Number(dataset.unstartedIndex));
+    await recordSavedFile(Number(dataset.unstartedIndex));
   }
 }
 

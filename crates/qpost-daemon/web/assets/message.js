@@ -5,7 +5,7 @@ import { findNotice } from "./contact.js";
 import { createElement, createTime, formatCount, markRange } from "./dom.js";
 import { createErasureDetails, createTimerChange } from "./erasure.js";
 import { createFile } from "./files.js";
-import { createTimerAttribute } from "./timers.js";
+import { createTimerAttribute, wrapTimedCaption } from "./timers.js";
 
 /** @typedef {import("./api.js").Copy} Copy */
 
@@ -136,7 +136,7 @@ export function createMessage(message, peer, marker, matchRange) {
       "p",
       { class: "text", dir: "auto", ...createTimerAttribute(message, "text") },
       ...createFile(message, peer.is_revoked),
-      ...(matchRange ? markRange(message.text, matchRange) : [message.text]),
+      ...wrapTimedCaption(message, matchRange ? markRange(message.text, matchRange) : [message.text]),
     ),
     details,
   );

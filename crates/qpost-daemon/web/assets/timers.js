@@ -1,7 +1,7 @@
 // Starts the timer of a disappearing message once its content has really been on the screen, in front of the user.
 
 import { recordShownFile, recordShownMessages } from "./api.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { isConversationVisible, listenToInput } from "./presence.js";
 
 /** @typedef {[start: number, end: number]} Interval A vertical part of an element, in fractions of its height. */
@@ -27,14 +27,23 @@ let inputMillis = Number.NEGATIVE_INFINITY;
 /** @type {WeakMap<Element, Interval[]>} */
 const shownIntervals = new WeakMap();
 /**
- * The inbox indices of the texts, and of the photos, that were shown, and whose timers have not started.
- * @type {Record<"text" | "photo", Set<number>>}
+ * The inbox indices of the texts that were shown, and of the files that were shown or saved, whose timers have not started.
+ * @type {Record<"text" | "file", Set<number>>}
  */
-const shownIndices = { text: new Set(), photo: new Set() };
+const shownIndices = { text: new Set(), file: new Set() };
+/**
+ * Whether each caption was shown, by its inbox index. It disappears with its file, so that timer waits for both.
+ * @type {Map<number, boolean>}
+ */
+const captionStates = new Map();
 
 /** @param {import("./api.js").Message} message */
 export const hasUnstartedTimer = ({ direction, timer }) =>
   direction === "incoming" && Boolean(timer?.lifetime_seconds) && !timer?.expiry_unix_millis;
+
+/** @param {import("./api.js").Message} message */
+const hasUsableFile = ({ file }) =>
+  file && !(file.is_cancelled || file.is_damaged || (file.is_stalled && !file.is_complete));
 
 /**
  * Returns the attribute that marks the element of `content`, if showing that starts the timer of `message`.
@@ -43,10 +52,29 @@ export const hasUnstartedTimer = ({ direction, timer }) =>
  * @returns {Record<string, string>}
  */
 export function createTimerAttribute(message, content) {
-  const { file } = message;
   if (message.direction !== "incoming" || !hasUnstartedTimer(message)) return {};
-  const isFileUsable = file && !(file.is_cancelled || file.is_damaged || (file.is_stalled && !file.is_complete));
-  return content === "text" && isFileUsable ? {} : { "data-timer-index": String(message.index) };
+  return content === "text" && hasUsableFile(message) ? {} : { "data-timer-index": String(message.index) };
+}
+
+/**
+ * Returns the `nodes` of the text of `message`, in a marked element if they are a caption for which the timer of its file waits.
+ * @param {import("./api.js").Message} message
+ * @param {(string | Node)[]} nodes
+ */
+export function wrapTimedCaption(message, nodes) {
+  if (message.direction !== "incoming" || !hasUnstartedTimer(message)) return nodes;
+  if (!hasUsableFile(message) || message.text.trim() === "") return nodes;
+  if (!captionStates.has(message.index)) captionStates.set(message.index, false);
+  return [createElement("span", { "data-timer-index": String(message.index), "data-caption": "" }, ...nodes)];
+}
+
+/**
+ * Starts the timer of the file at the inbox `index`, which the user has saved, as soon as its caption was shown.
+ * @param {number} index
+ */
+export async function recordSavedFile(index) {
+  shownIndices.file.add(index);
+  await startTimers();
 }
 
 /** Starts the timers of the messages that have been on the screen, also if their conversation has been closed since. */
@@ -54,8 +82,8 @@ export async function startTimers() {
   const indices = [...shownIndices.text];
   if (indices.length > 0) await recordShownMessages(indices);
   for (const index of indices) shownIndices.text.delete(index);
-  for (const index of [...shownIndices.photo])
-    await recordShownFile(index).then(() => shownIndices.photo.delete(index));
+  for (const index of [...shownIndices.file].filter((index) => captionStates.get(index) !== false))
+    await recordShownFile(index).then(() => shownIndices.file.delete(index));
 }
 
 /**
@@ -83,9 +111,10 @@ function recordRestingContent() {
     const index = Number(element.getAttribute("data-timer-index"));
     if (element instanceof HTMLImageElement) {
       // The user has asked for the photo, so any part of it counts, unless the browser cannot decode it.
-      if (element.naturalWidth > 0) shownIndices.photo.add(index);
+      if (element.naturalWidth > 0) shownIndices.file.add(index);
     } else if (addShownInterval(element, interval)) {
-      shownIndices.text.add(index);
+      if (element.hasAttribute("data-caption")) captionStates.set(index, true);
+      else shownIndices.text.add(index);
     }
   }
 }

@@ -210,4 +210,28 @@ test("the timer of a photo or a file starts only once it is shown, or its saving
   await retryUntilSuccess(async () => assert.equal(await listStates(), "true,true,false"));
 });
 
+test("the timer of a photo waits until its whole caption was shown", async () => {
+  const caption = `Captioned${"\nline".repeat(60)}`;
+  await network.runQpost("send --dir ana client0 --file shown.png", caption);
+  const message = recipient.locator(".message", { hasText: "Captioned" });
+  const listStates = async () => (await listTimerStates("net/clients/client0", caption)).join();
+  await message.getByRole("button", { name: "Show photo" }).waitFor();
+  await message.getByRole("button", { name: "Show photo" }).click();
+  await message.getByRole("img").waitFor();
+  await message.evaluate((element) => element.scrollIntoView({ block: "start" }));
+  for (let count = 0; count < 3; count++) {
+    await simulatePresence(recipient);
+    await waitForRefresh(recipient);
+  }
+  assert.equal(await listStates(), "false");
+  await retryUntilSuccess(async () => {
+    await recipient.locator("#history").evaluate((element) => element.scrollBy(0, element.clientHeight / 2));
+    for (let count = 0; count < 2; count++) {
+      await recipient.waitForTimeout(500);
+      await simulatePresence(recipient);
+    }
+    assert.equal(await listStates(), "true");
+  });
+});
+
 test("the pages raised no error, and loaded nothing from outside", checkErrorsAndRequests);
