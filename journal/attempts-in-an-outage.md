@@ -71,6 +71,7 @@ Deferred rounds, the partial correction, the later robust attempts and the timeo
 
 ## What remains
 
+- With the wait for all entries restored, the 60 servers were simulated once, with seed 0 and before the last fixes of the polls. Every round committed within 27 s, but only 239 of 240 clients read within 6 rounds. Without that wait, five seeds at 30% and two at 25% had all 240.
 - With 30 servers on links of 1 Mbit/s that are half full, a shuffle takes 75 to 125 s after the loss of 30%. The links are then full, since the stored lanes halve, and reading does not resume within 6 rounds.
 - The model omits round trips, the keys of the tags and all other traffic, and assumes that a partition is reshared. Preparations and polls have neither chosen lanes nor slices.
 - Servers still wait for all entries before they report, which took 1.1 s with 500 servers.
