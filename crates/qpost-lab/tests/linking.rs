@@ -104,9 +104,11 @@ fn views_are_equal_and_each_control_differs_in_what_it_weakens() {
         assert!(control["request_difference"].as_str().is_some_and(|text| text.contains("request")), "{control}");
     }
     // Whatever the coin is, the runs first differ in exactly this field of a request, and the coalition sees that field differ.
+    // `content_retries` changes so few requests that honest gateways can get all of them.
     for (index, field) in [(0, "envelopes"), (2, "envelopes"), (11, "has_second_part")] {
         let (control, path) = (&report["controls"][index], format!("request.value.Fetch.upload.{field}:"));
-        for key in ["cause", "request_difference"] {
+        let has_request = index != 2 || !control["request_difference"].is_null();
+        for key in std::iter::once("cause").chain(has_request.then_some("request_difference")) {
             assert!(control[key].as_str().is_some_and(|text| text.contains(&path)), "{key} of {control}");
         }
     }
