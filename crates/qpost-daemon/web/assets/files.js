@@ -104,7 +104,7 @@ async function saveFile({ dataset }) {
   if (!dataset.unstartedIndex) return;
   // A page cannot learn whether a download has finished, failed or been cancelled.
   const text =
-    "This file disappears once its timer has ended. Check that the browser has saved it. If you cancel, it stays here.";
+    "This file disappears once its timer has ended. Check that the browser has saved it. If you cancel, it stays here. The timer also waits until you have seen the caption.";
   if (await confirmAction("Has the file been saved?", text, "Saved, start the timer")) {
     await recordSavedFile(Number(dataset.unstartedIndex));
   }

@@ -187,6 +187,15 @@ test("the timer of a photo or a file starts only once it is shown, or its saving
   const getFile = (/** @type {string} */ name) => recipient.locator(".file", { hasText: name });
   const listStates = async () => (await listTimerStates("net/clients/client0", "Timed")).join();
   for (const name of Object.keys(contents)) await getFile(name).getByText("Save", { exact: true }).waitFor();
+  // With the captions shown, only the files' own rules keep the timers from starting.
+  for (const name of Object.keys(contents)) {
+    for (let count = 0; count < 4; count++) {
+      const message = recipient.locator(".message", { hasText: name });
+      await message.evaluate((element) => element.scrollIntoView({ block: "center" }));
+      await simulatePresence(recipient);
+      await recipient.waitForTimeout(500);
+    }
+  }
   await getFile("false.png").getByRole("button", { name: "Show photo" }).click();
   for (let count = 0; count < 2; count++) await waitForRefresh(recipient);
   assert.equal(await listStates(), "false,false,false");
