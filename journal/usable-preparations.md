@@ -36,3 +36,8 @@ its preparations and all older ones, so none is used twice. All choices follow f
 
 Fewer spare holders affect only progress. Byzantine servers can claim a preparation that too few others hold, which fails that attempt. After two failures the leader demands as many spare holders as a new
 preparation could do without: t, or the reporters beyond 3t + 1 if those are fewer.
+
+## A batch beside an inline preparation
+
+Once shuffles waited for all entries again, `polls_are_answered_on_overloaded_servers` failed at 40 ms per message. The pool was empty, and the shuffle's manifest came 7.4 s after its deadline, so a batch had started at 6.5 s. The shuffle then computed its own
+preparation beside that batch, and the polls of three rounds timed out. A server now starts no batch beside an overdue shuffle unless it has a usable preparation. The batch that precedes the next shuffle refills the pool, as before.

@@ -99,7 +99,9 @@ impl Preparations {
             |state: &LedgerState| state.sealed.is_none() && state.get_last_sealed_round() >= round.checked_sub(1);
         let may_start_beside_shuffle = async {
             self.context.sleep_until_round_time(round, LATEST_PREPARATION_START_TIME).await;
-            self.inline_preparation.lock().strong_count() == 0
+            // Without a usable preparation the shuffle computes its own, even if its manifest is still to come.
+            let has_preparation = !self.list_usable_ids(&self.context.get_view().state).is_empty();
+            has_preparation && self.inline_preparation.lock().strong_count() == 0
         };
         let has_capacity = tokio::select! {
             biased;
