@@ -174,3 +174,7 @@ The run ended before the fetches of the last round could be answered.
 
 `mail_is_read_after_a_power_loss_of_a_fifth_of_60_busy_servers` failed without the wait for all entries, which is why that came back. On the code before that, two switches also made it pass. A server sent neither trailers nor pulls while a third of
 its sockets were queued. The second commit after the loss then took 3.8 s instead of 18.5, and 7.2 instead of 15.6 after a crash of 30%. Without trailers alone, both tests collapsed. That is one seed each, and the switches are neither reviewed nor in the code.
+
+## Sixty simulated servers on b1b7da68
+
+With the wait for all entries, the floor and the bounded pacing, all 240 clients sent and read within 6 rounds on ten of ten seeds after a loss of 30%. After one of 25% they did on nine of ten. With seed 1, one client did not read in time, for an unknown reason.

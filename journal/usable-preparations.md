@@ -41,3 +41,5 @@ preparation could do without: t, or the reporters beyond 3t + 1 if those are few
 
 Once shuffles waited for all entries again, `polls_are_answered_on_overloaded_servers` failed at 40 ms per message. The pool was empty, and the shuffle's manifest came 7.4 s after its deadline, so a batch had started at 6.5 s. The shuffle then computed its own
 preparation beside that batch, and the polls of three rounds timed out. A server now starts no batch beside an overdue shuffle unless it has a usable preparation. The batch that precedes the next shuffle refills the pool, as before.
+
+A review found no leak, and two gaps. While every shuffle fails, the pool can stay empty, so each retry prepares inline. A batch should also start while no attempt runs. And a pool that is too small for a backlog still allows a batch beside an inline preparation.
